@@ -100,7 +100,7 @@ A cure needs one write for all of a segment's tracks, and none for a segment tha
 
 ## What is left
 
-- If [both have a hole within one segment](bugs/silence-beat-a-twins-sound.md), viewers get one of the holes.
+- If both have a hole within one segment, viewers get one of the holes, unless those are in different tracks and [the sound can be lent](bugs/twins-picture-came-with-its-silence.md).
 - A source of over 60 frames a second, or with a varying rate, can leave the two on different frames. They are then ordinary backups.
 - An ordinary backup that runs behind now repeats nothing by its stated times, and loses up to a segment in place of 1.5 s. One that keeps up can still repeat 0.5 s. Taking its times at their word as well was
   tried: a backup with the same cuts, whose uploads came 400 ms sooner, then lost a whole segment where it had lost nothing.

@@ -15,7 +15,6 @@ late sound, and its [twin](../twins.md) takes over meanwhile. A hole of 0.5 s re
 
 **Result.** With the same three holes, viewers got no silence, in whole segments and in parts. Each was run once.
 
-**What is left.** A seal takes all its tracks from one encoder. So if one lacks the picture and the other the sound, viewers get the picture with silence. If both lack some of the picture, they get one's filler,
-since a change in mid-segment needs a key frame that the live encoder does not make. Mixing the tracks would need a [bridge](../one-timeline.md) for each track by itself, for a case that takes two faults within 2 s. It was not built.
+A seal still took all its tracks from one encoder, so [one's picture came with its silence](twins-picture-came-with-its-silence.md) if the other lacked the picture.
 
 **Tests.** `Twins.GiveTheSoundThatEitherHas`, `Twins.DoNotKeepWaitingForACommentaryThatBothLackAndStillPreferAPicture`, and two of `TwinsInParts`.

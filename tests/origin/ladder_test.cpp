@@ -1,15 +1,17 @@
 // A ladder as ffmpeg writes it, uploaded to three simulated origins with parts of it late or lost.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
 #include "admin/match_gauges.h"
 #include "admin/match_status.h"
+#include "media/boxes.h"
 #include "media/filler.h"
 #include "media/fmp4.h"
 #include "media/late_start.h"
+#include "media/retiming.h"
+#include "model/timeline.h"
 #include "model/tracks.h"
 #include "origin/encoder/identity.h"
 #include "origin/encoder/status.h"
@@ -135,10 +137,13 @@ struct ladder_encoder {
   std::set<int> filler;
   /// Those of its last track that lack their sound.
   std::set<int> muted;
+  /// The same for its second track.
+  std::set<int> second_muted;
 
   [[nodiscard]] std::string segment(std::size_t track, int number) const {
     const std::string& bytes = stream(streams[track]).segments.at(number);
-    if (track + 1 == streams.size() && muted.contains(number)) {
+    if ((track + 1 == streams.size() && muted.contains(number)) ||
+        (track == 1 && second_muted.contains(number))) {
       return media::marked_as_filler(bytes, false, 1);
     }
     return track == 0 && filler.contains(number) ? media::marked_as_filler(bytes) : bytes;
@@ -758,14 +763,79 @@ TEST_F(Twins, DoNotKeepWaitingForACommentaryThatBothLackAndStillPreferAPicture) 
   }
 }
 
-TEST_F(Twins, KnownIssueOnesPictureIsNotPutWithTheOthersSound) {
+TEST_P(Twins, PutOnesPictureWithTheOthersSound) {
+  std::mt19937 random(GetParam());
+  std::array both{twin("LES", 0), twin("LES", static_cast<millis>(50 + (random() % 5000)))};
+  for (const int number : {6, 10, 14}) {
+    const std::size_t blind = random() % 2;
+    both.at(blind).filler.insert(number);
+    both.at(1 - blind).muted.insert(number);
+  }
+  encode(both[0], 36);
+  encode(both[1], 36);
+  EXPECT_EQ(play_unbroken(), whole("LES", 17));
+  for (int number = 6; number < 18; ++number) {
+    EXPECT_LE(sealed_ms(number), (2000 * (number + 1)) + both[1].started_ms + encoder::twin_wait_ms + 300)
+        << number;
+  }
+}
+
+TEST_P(Twins, GiveBothCommentariesThoughEachLacksOne) {
+  std::mt19937 random(GetParam());
+  std::array both{twin("LES", 0), twin("LES", static_cast<millis>(50 + (random() % 5000)))};
+  both.at(GetParam() % 2).muted = both.at(1 - (GetParam() % 2)).second_muted = {6, 7, 8, 12};
+  encode(both[0], 32);
+  encode(both[1], 32);
+  EXPECT_EQ(play_unbroken(), whole("LES", 15));
+}
+
+/// Even seeds have the live one lack the sound, and odd seeds the picture.
+TEST_P(Twins, MoveLentSoundToThePlaceOfTheSilence) {
+  const millis behind_ms = 100 * (1 + millis{GetParam()});
+  ladder_encoder deaf = twin("LE", GetParam() % 2 == 0 ? 0 : behind_ms);
+  ladder_encoder blind = twin("PR", behind_ms - deaf.started_ms);
+  deaf.muted = blind.filler = {6};
+  blind.tags['R'] = R"(#EXT-X-MEDIA:LANGUAGE="ENG")";
+  encode(deaf, 20);
+  encode(blind, 20);
+  EXPECT_THAT(play_unbroken().at(0), ::testing::HasSubstr(" L6 "));
+  const std::string lent = rig.read(0, model::base_hashes(rig.seal(0, 6), 1).at(0));
+  EXPECT_TRUE(media::find_box(lent, {"mdat"}) == media::find_box(stream('R').segments.at(6), {"mdat"}));
+  const auto served = [this](segment_number number) {
+    const model::seal sealed = rig.seal(0, number);
+    const auto& moves = model::retimings(sealed, 1);
+    const std::string bytes = media::retime(rig.read(0, model::base_hashes(sealed, 1).at(0)),
+                                            std::vector(moves.begin(), moves.end()), 16'000);
+    return media::read_fragments(bytes).tracks.at(0);
+  };
+  for (const segment_number number : {5, 6, 7}) {
+    EXPECT_EQ(served(number).decode_time + served(number).duration, served(number + 1).decode_time) << number;
+  }
+}
+
+TEST_F(Twins, LendNoSoundOfAnotherLanguageFormatOrSource) {
+  ladder_encoder live = twin("LE", 0);
+  live.muted = {6};
+  encode(live, 20);
+  for (ladder_encoder other : {twin("LS", 100), twin("LF", 150), twin("LR", 200, "studio")}) {
+    other.filler = {6};
+    other.tags['F'] = other.tags['R'] = R"(#EXT-X-MEDIA:LANGUAGE="ENG")";
+    encode(other, 20);
+  }
+  EXPECT_EQ(play_unbroken().at(0), names('L', 0, 9));
+  EXPECT_EQ(rig.read(0, model::base_hashes(rig.seal(0, 6), 1).at(0)), live.segment(1, 6));
+}
+
+TEST_F(Twins, GiveThePictureSoonIfTheOthersSoundNeverComes) {
   std::array both{twin("LE", 0), twin("LE", 100)};
-  both[0].filler = both[1].muted = {6};
+  both[0].muted = both[1].filler = {6};
+  both[1].lateness_ms = [](char name, int number) {
+    return name == 'E' && number >= 6 ? std::nullopt : std::optional<millis>(0);
+  };
   encode(both[0], 20);
-  encode(both[1], 20);
-  const std::vector<std::string> tracks = play_unbroken();
-  EXPECT_EQ(tracks.at(0), names('L', 0, 9));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tracks.at(1), names('E', 0, 9)), "");
+  encode(both[1], 14);
+  EXPECT_THAT(play_unbroken(), ElementsAre(names('L', 0, 9), names('E', 0, 5) + " - " + names('E', 7, 9)));
+  EXPECT_LE(sealed_ms(6), 14'100 + encoder::twin_wait_ms + 300);
 }
 
 TEST_F(Twins, ATakeoverDoesNotCountInTheMatchsGaugeOfDiscontinuities) {

@@ -1,5 +1,6 @@
 // A ladder that comes as one multiplex in parts, at three simulated origins.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <random>
@@ -456,6 +457,19 @@ TEST_P(TwinsInParts, GiveEachPartAtOnceWhileBothLackACommentary) {
     rig.play(100);
     EXPECT_EQ(shown_ms(), sent * 400) << sent;
   }
+}
+
+TEST_F(TwinsInParts, KnownIssueOnesPictureIsNotPutWithTheOthersSound) {
+  start('K', 0);
+  fill(*live, 37);
+  fill(*twin, 37, false);
+  play_until_twin_has_sent(62);
+  std::string all;
+  for (segment_number number = 0; number < rig.head().next(); ++number) {
+    all += rig.read(0, rig.sealed(number).base_hash());
+  }
+  EXPECT_EQ(shown().size(), 70U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(media::has_filler(all) || media::count_muted_tracks(all) > 0), "");
 }
 
 TEST_F(TwinsInParts, ALoneEncodersPartsDoNotWaitWhenItLosesItsSound) {

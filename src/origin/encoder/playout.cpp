@@ -128,7 +128,7 @@ std::optional<due_segment> take_from_active(encoder_state& state, millis now_ms)
     return std::nullopt;
   }
   const millis own_ms = filmed_ms(state, *run, {queue.first, queue.span}) - margin_ms(state, *run);
-  track_set set = take_tracks(state, {queue.first, queue.span});
+  track_set set = take_tracks(state, {queue.first, queue.span}, now_ms);
   due.segment = set.first.segment;
   due.init = set.first.init;
   due.timing = timing_of(due.segment, due.init).value_or(media::segment_timing{});

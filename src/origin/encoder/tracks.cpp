@@ -12,6 +12,7 @@
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
+#include "origin/encoder/twins.h"
 #include "util/bytes.h"
 
 namespace touchline::origin::encoder {
@@ -334,7 +335,7 @@ bool followers_are_ready(encoder_state& state, const media_span& led) {
   });
 }
 
-track_set take_tracks(encoder_state& state, const queued_segment& led) {
+track_set take_tracks(encoder_state& state, const queued_segment& led, millis now_ms) {
   const std::vector<supplier> suppliers = suppliers_in(active_ladder(state));
   assign_tracks(state, suppliers);
   const encoder_run& leader = *find_run(state, state.active_run());
@@ -353,11 +354,16 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
   shares[0].resize(std::min<std::size_t>(shares[0].size(), 1));  // a seal has one base_hash
 
   for (const published_track& known : state.tracks()) {
-    const auto& share = shares[set.tracks.size()];
+    auto& share = shares[set.tracks.size()];
     model::track& track = set.tracks.emplace_back(known.track());
     const supplier* from = supplier_of(suppliers, known);
     const bool present = from != nullptr;
     set.late_starts.push_back(present ? from->init().late_start() : 0);
+    const auto lent = share.size() == 1 ? borrow_sound(state, leader, share[0], now_ms) : std::nullopt;
+    if (lent) {
+      share[0].segment = &lent->segment;
+      set.late_starts.back() = lent->late_start;
+    }
     if (present) {
       fill(state, track, *from, share, set);
     } else {

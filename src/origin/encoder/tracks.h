@@ -3,7 +3,7 @@
 // A follower gives the segments that end by the time the leader's does, and at least one. That is usually
 // exactly one, but an encoder cuts sound by the clock and pictures by key frames, and the two drift apart.
 // A track whose segment has not come in time borrows that of its like, or is silent, so that no viewer misses
-// the number.
+// the number. Silence that the encoder made up gives way to a twin's sound.
 #pragma once
 
 #include <vector>
@@ -33,7 +33,7 @@ struct track_set {
 bool followers_are_ready(encoder_state& state, const media_span& led);
 
 /// Takes the leader's segment and the followers' shares out of staging.
-track_set take_tracks(encoder_state& state, const queued_segment& led);
+track_set take_tracks(encoder_state& state, const queued_segment& led, millis now_ms);
 
 /// The tracks that were last taken, all from one segment's first part, now that it has grown to this.
 std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown,

@@ -2,9 +2,11 @@
 
 #include <numeric>
 #include <set>
+#include <tuple>
 
 #include "origin/encoder/description.h"
 #include "origin/encoder/identity.h"
+#include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/staging.h"
 #include "origin/encoder/tracks.h"
@@ -79,33 +81,77 @@ bool is_muted(const staged_segment& sound) {
   return sound.has_filler() || sound.muted_tracks() > 0;
 }
 
-/// For how many of its encoder's runs of sound the predicate holds. One that stands by has no ladder yet.
-template <class Predicate>
-int count_sound(const encoder_state& state, const encoder_run& leader, const Predicate& holds) {
-  return static_cast<int>(std::ranges::count_if(state.runs(), [&](const encoder_run& run) {
-    return run.id() != leader.id() && encoder_of(run) == encoder_of(leader) && ran_together(leader, run) &&
-           !model::is_video(run.init()) && holds(run);
-  }));
+/// Its encoder's separate tracks of sound. One that stands by has no ladder yet.
+std::vector<const encoder_run*> sound_of(const encoder_state& state, const encoder_run& leader) {
+  std::vector<const encoder_run*> runs;
+  for (const encoder_run& run : state.runs()) {
+    if (run.id() != leader.id() && encoder_of(run) == encoder_of(leader) && ran_together(leader, run) &&
+        !model::is_video(run.init())) {
+      runs.push_back(&run);
+    }
+  }
+  return runs;
+}
+
+millis middle_ms(const media_span& span) {
+  return std::midpoint(span.start_ms(), span.end_ms());
 }
 
 /// One encoder's copy of a segment, with its sound.
 struct ladder_copy : queued_segment {
   int muted_tracks = 0;
+  std::vector<const encoder_run*> muted_runs;  // those of them that are separate
 };
 
 ladder_copy with_sound(const encoder_state& state, const encoder_run& leader, const queued_segment& led) {
   const auto is_muted_beside = [&led](const queued_segment& sound) {
-    const millis middle_ms = std::midpoint(sound.span.start_ms(), sound.span.end_ms());
-    return is_muted(*sound.segment) && led.span.start_ms() <= middle_ms && middle_ms < led.span.end_ms();
+    return is_muted(*sound.segment) && led.span.start_ms() <= middle_ms(sound.span) &&
+           middle_ms(sound.span) < led.span.end_ms();
   };
-  return {led, led.segment->muted_tracks() + count_sound(state, leader, [&](const encoder_run& run) {
-                 return std::ranges::any_of(staged_in(state, run), is_muted_beside);
-               })};
+  std::vector<const encoder_run*> muted = sound_of(state, leader);
+  std::erase_if(muted, [&](const encoder_run* run) {
+    return std::ranges::none_of(staged_in(state, *run), is_muted_beside);
+  });
+  return {led, led.segment->muted_tracks() + static_cast<int>(muted.size()), muted};
 }
 
 int lately_muted_tracks(const encoder_state& state, const encoder_run& leader) {
   return leader.newest().muted_tracks() +
-         count_sound(state, leader, [](const encoder_run& run) { return is_muted(run.newest()); });
+         static_cast<int>(std::ranges::count_if(
+             sound_of(state, leader), [](const encoder_run* run) { return is_muted(run->newest()); }));
+}
+
+/// The twin's run of the same commentary in the same format. Null if either has two that might be taken for
+/// it.
+const encoder_run* counterpart_of(const encoder_state& state, const encoder_run& sound,
+                                  const encoder_run& leader, const encoder_run& twin) {
+  const auto label = [&state](const encoder_run& run) {
+    const model::track track = describe_track(state, run.init());
+    return std::tuple(run.init().format(), track.language(), track.name(),
+                      model::is_for_accessibility(track));
+  };
+  const auto only_one_beside = [&](const encoder_run& picture) {
+    std::vector<const encoder_run*> runs = sound_of(state, picture);
+    std::erase_if(runs, [&](const encoder_run* run) { return label(*run) != label(sound); });
+    return model::is_video(picture.init()) && runs.size() == 1 ? runs.front() : nullptr;
+  };
+  return !sound.init().format().empty() && only_one_beside(leader) == &sound ? only_one_beside(twin)
+                                                                             : nullptr;
+}
+
+/// Whether the twin's segment can be played in the other's place, with nothing changed but its timestamps.
+bool can_replace(const staged_segment& other, const staged_segment& own, std::uint64_t late_start) {
+  if (is_muted(other) || other.tracks_size() != 1 || own.tracks_size() != 1) {
+    return false;
+  }
+  const auto shape = [](const encoder_track& track) {
+    return std::tuple(track.samples(), track.duration(), track.untimed_samples(),
+                      track.presentation_time() - track.decode_time());
+  };
+  // They are moved in place, and small ones may have been written in 32 bits.
+  const std::uint64_t start = other.tracks(0).decode_time();
+  return shape(other.tracks(0)) == shape(own.tracks(0)) &&
+         (start > UINT32_MAX || start + late_start + other.tracks(0).duration() <= UINT32_MAX);
 }
 
 bool is_better(const ladder_copy& copy, const ladder_copy& than) {
@@ -139,6 +185,24 @@ format_and_language format_of(const encoder_state& state, const encoder_run& run
 /// The wait of an unfinished copy is counted in parts, by may_open().
 bool has_waited(const encoder_state& state, const staged_segment& copy, millis now_ms) {
   return copy.unfinished() || now_ms - copy.arrived_ms() >= twin_wait_ms + state.distance_ms();
+}
+
+/// Whether the twin has yet to send a commentary that this copy lacks, and had it when it last did. That is
+/// waited for even if its picture is the worse, but not for long once the picture has come.
+bool may_lend_sound(const encoder_state& state, const encoder_run& leader, const encoder_run& twin,
+                    const ladder_copy& copy, millis offset, millis now_ms) {
+  const auto is_to_come = [&](const encoder_run* muted) {
+    const encoder_run* other = counterpart_of(state, *muted, leader, twin);
+    return other != nullptr && !other->ended() && !is_muted(other->newest()) &&
+           newest_span(*other).end_ms() + offset <= middle_ms(copy.span);
+  };
+  const auto has_just_come = [&](const queued_segment& picture) {
+    return std::abs(picture.span.start_ms() + offset - copy.span.start_ms()) <= rounding_ms &&
+           !has_waited(state, *picture.segment, now_ms);
+  };
+  const bool lags = newest_span(twin).start_ms() + offset < copy.span.start_ms() - rounding_ms;
+  return std::ranges::any_of(copy.muted_runs, is_to_come) &&
+         (lags ? !twin.ended() : std::ranges::any_of(staged_in(state, twin), has_just_come));
 }
 
 /// Whether the active ladder has had the segment that comes next for long enough, in each of these formats.
@@ -197,9 +261,39 @@ bool awaits_better_copy(const encoder_state& state, const encoder_run& run, cons
   }
   // Sound that a twin lacks too may be missing from the source, and for hours.
   return any_twin(state, run, now_ms, [&](const encoder_run& twin, millis offset) {
-    return (lacks_picture || lately_muted_tracks(state, twin) < copy.muted_tracks) &&
-           may_bring_better(state, twin, copy, offered.span.start_ms() - offset, now_ms);
+    return ((lacks_picture || lately_muted_tracks(state, twin) < copy.muted_tracks) &&
+            may_bring_better(state, twin, copy, offered.span.start_ms() - offset, now_ms)) ||
+           may_lend_sound(state, run, twin, copy, offset, now_ms);
   });
+}
+
+std::optional<lent_sound> borrow_sound(const encoder_state& state, const encoder_run& leader,
+                                       const queued_segment& own, millis now_ms) {
+  const encoder_run& run = *find_run(state, own.segment->run());
+  // A segment that follows a new init may have another format than its run.
+  if (!is_muted(*own.segment) || unclaimed_init_before(state, run, *own.segment) != nullptr) {
+    return std::nullopt;
+  }
+  std::optional<lent_sound> lent;
+  any_twin(state, leader, now_ms, [&](const encoder_run& twin, millis offset) {
+    const encoder_run* other = counterpart_of(state, run, leader, twin);
+    if (other == nullptr) {
+      return false;
+    }
+    for (const auto& [segment, span] : staged_in(state, *other)) {
+      const std::uint64_t late_start =
+          own.segment->tracks(0).decode_time() + run.init().late_start() - segment->tracks(0).decode_time();
+      if (std::abs(span.start_ms() + offset - own.span.start_ms()) <= rounding_ms &&
+          can_replace(*segment, *own.segment, late_start) &&
+          unclaimed_init_before(state, *other, *segment) == nullptr) {
+        lent = {*own.segment, late_start};
+        lent->segment.set_hash(segment->hash());
+        lent->segment.set_size(segment->size());
+      }
+    }
+    return lent.has_value();
+  });
+  return lent;
 }
 
 bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, const staged_segment& after_hole,

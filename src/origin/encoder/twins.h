@@ -31,13 +31,22 @@ bool leaves_no_hole(const media_span& span, millis until_ms);
 bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms);
 
 /// Whether this copy is flawed, and a twin may yet bring a better one. It is flawed if it or its ladder's
-/// sound has filler, or if it may be the short last segment of an encoder that has stopped. An unfinished one
-/// is given with its expected span.
+/// sound has filler, or if it may be the short last segment of an encoder that has stopped. Sound alone is
+/// waited for too. An unfinished copy is given with its expected span.
 bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,
                         millis now_ms);
 /// Whether a twin may yet bring what the live run has left out after its last seal.
 bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, const staged_segment& after_hole,
                         millis now_ms);
+
+/// A twin's segment of sound, which lasts exactly as long as the made-up silence that it replaces.
+struct lent_sound {
+  staged_segment segment;        // the silent one, with the other's hash and size
+  std::uint64_t late_start = 0;  // ticks that move the twin's timestamps to the silent one's; they wrap round
+};
+/// Nothing unless this segment of one of the leader's separate tracks is muted, and a twin's is not.
+std::optional<lent_sound> borrow_sound(const encoder_state& state, const encoder_run& leader,
+                                       const queued_segment& own, millis now_ms);
 
 /// Makes a twin active, if it has had every track of what comes next for long enough. False if none has.
 bool give_way_to_twin(encoder_state& state, millis now_ms);
