@@ -10,8 +10,21 @@
 
 The first version did so for every player. That sent apps back to the silent site that they had named, and `slow_bursts.a_site_that_goes_silent_in_the_middle_of_one_makes_nobody_late` failed on 11 seeds of 12, where it had failed on none.
 
-The second did so for any player that named no site. Two more simulations then failed: the simplest player went back to its starved edge, and stock players to one that had just gone silent. So it now applies only to stock players, and only
-while their first edge's keepalives come. With two of five sites lost, `restless_crowd.nor_when_a_second_is` then failed on 4 seeds of 60, one of which CI plays, against 2 without the fix. Several players had followed one hint of room,
-so each is now counted against it. That leaves 3 of 60.
+The second did so for any player that named no site, which sent the simplest player back to its starved edge. So it now applies only to stock players. The rest was found by trial, against the tester's story, which fills
+both links, and 60 seeds of `restless_crowd.nor_when_a_second_is`. CI plays the first four of those.
+
+| Version | The story passed | Seeds with late video |
+|---|---|---|
+| Never send a player back | 0 of 3 | 2 |
+| Send it back whenever that site reports room | 4 of 5 | Not counted, but seed 1 was one |
+| Only while that edge's keepalives come | 0 of 2 | 4, with seed 1 |
+| Count each redirect against the room | 1 of 2 | Not played |
+| Both | 0 of 1 | 3 |
+| Count each player once | 0 of 3 | 4, with seed 1 |
+| **Count each player once, and go on sending it to the same edge** | 4 of 5 | 3 |
+
+A stock player is redirected for each segment. Unless the edge remembers where it sent it, the player needs room there each time, although it has a place.
+
+**What remains.** In the run that failed, 13 players were up to 9.8 s late. It was not traced.
 
 **Test.** `redirects.for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_and_once_a_segment`.

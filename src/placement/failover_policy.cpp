@@ -78,8 +78,11 @@ failover_policy::failover_policy(util::scheduler& clock, cluster::peer_health& h
                                  const cluster::map_view& map, const load_table& loads)
     : clock_(clock), health_(health), map_(map), loads_(loads), forgetter_(clock) {
   forgetter_.every(forget_period_ms, [this] {
-    absl::erase_if(
-        recent_, [now_ms = clock_.now_ms()](const auto& entry) { return entry.second.forget_ms <= now_ms; });
+    const auto is_old = [now_ms = clock_.now_ms()](const auto& entry) {
+      return entry.second.forget_ms <= now_ms;
+    };
+    absl::erase_if(recent_, is_old);
+    absl::erase_if(sent_, is_old);
     recent_.rehash(0);
   });
 }
@@ -156,6 +159,18 @@ bool failover_policy::may_redirect(const session_id& session, std::uint64_t reso
 
 bool failover_policy::may_go_back(const session_id& session, std::uint64_t resource) {
   return count_redirect(session, resource, 1, wrap_span_ms);
+}
+
+void failover_policy::note_sent(const session_id& session, node_id to) {
+  sent_[session] = {.machine = to, .forget_ms = clock_.now_ms() + wrap_span_ms};
+}
+
+std::optional<node_id> failover_policy::last_sent_to(const session_id& session) const {
+  const auto sent = sent_.find(session);
+  return sent != sent_.end() && sent->second.forget_ms > clock_.now_ms() && works(sent->second.machine) &&
+                 health_.probe(sent->second.machine)
+             ? std::optional(sent->second.machine)
+             : std::nullopt;
 }
 
 bool failover_policy::works(node_id machine) const {

@@ -82,10 +82,18 @@ class failover_policy {
   bool may_redirect(const session_id& session, std::uint64_t resource = 0);
   /// Counts a redirect to where the viewer may have been. False if it has come back for the same resource.
   bool may_go_back(const session_id& session, std::uint64_t resource);
+  void note_sent(const session_id& session, node_id to);
+  /// As noted lately, if that machine still answers.
+  [[nodiscard]] std::optional<node_id> last_sent_to(const session_id& session) const;
 
  private:
   struct redirects {
     int count = 0;
+    millis forget_ms = 0;
+  };
+
+  struct destination {
+    node_id machine = 0;
     millis forget_ms = 0;
   };
 
@@ -96,6 +104,7 @@ class failover_policy {
   const cluster::map_view& map_;
   const load_table& loads_;
   absl::flat_hash_map<std::pair<session_id, std::uint64_t>, redirects> recent_;
+  absl::flat_hash_map<session_id, destination> sent_;
   util::timer forgetter_;
 };
 

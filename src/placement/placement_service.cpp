@@ -103,10 +103,7 @@ class bounded_placement final : public placement_service {
     } else if (!redirected && machine_.viewer_count() >= admission_.most_carried()) {
       to = any_room(session.session, left.site);
       if (!to && left.site && left.guessed && failover_.may_go_back(session.session, resource)) {
-        to = any_room(session.session, std::nullopt);
-        if (to) {
-          loads_.expect_one(*to);
-        }
+        to = send_back(session.session);
       }
     }
     // A stock player brings every part back here, and only the same request coming back is a loop.
@@ -186,6 +183,20 @@ class bounded_placement final : public placement_service {
                                                 std::optional<site_id> avoids) const {
     const auto to = failover_.overflow(session, avoids, need::slot);
     return to ? to : failover_.overflow(session, avoids, need::reserve);
+  }
+
+  /// A stock player is redirected for each segment. Only the first time needs room, and takes it.
+  std::optional<node_id> send_back(const session_id& session) {
+    std::optional<node_id> to = failover_.last_sent_to(session);
+    if (!to) {
+      to = any_room(session, std::nullopt);
+      if (!to) {
+        return std::nullopt;
+      }
+      loads_.expect_one(*to);
+    }
+    failover_.note_sent(session, *to);
+    return to;
   }
 
   void queue(pending_join join) {

@@ -31,7 +31,6 @@ class seating {
     return (!loop_ends_at_ || rank_of(viewer) < *loop_ends_at_) &&
            (link_carries(viewer) || viewer.video_elsewhere);
   }
-  [[nodiscard]] bool is_lost(node_id machine) const;
 
  private:
   /// The lowest is seated first.
@@ -42,6 +41,7 @@ class seating {
             viewer.place.since_ms, viewer.lease};
   }
   void date(viewer_slot& viewer, const feed::match& match) const;
+  [[nodiscard]] bool is_lost(node_id machine) const;
   [[nodiscard]] double bytes_for(const viewer_slot& viewer) const;
   void review();
   void seat_in_order(double link_bytes, double loop_viewers);
