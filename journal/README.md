@@ -32,6 +32,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [least-pace](least-pace.md) | The send window never paces video under its need on a guess | |
 | [link-budget](link-budget.md) | What else a link's budget must count | |
 | [planned-rates](planned-rates.md) | What a viewer reserves of the link | |
+| [two-sites-lost](two-sites-lost.md) | Two sites of five, lost on full links | |
 | [seats](seats.md) | Who stays on time when an edge has too many viewers | |
 
 ## Delivery and speed
@@ -176,12 +177,15 @@ Each bug has [an entry of its own](bugs/README.md).
 | [enrolment](enrolment.md) | Edges that join by themselves | |
 | [one-viewers-complaint](one-viewers-complaint.md) | Looking into one viewer's complaint | |
 | [feature-floor](feature-floor.md) | A stored floor of features | |
+| [witnesses](witnesses.md) | Witnesses of a disk that has gone back in time | |
+| [upgrades-to-0.7.0](upgrades-to-0.7.0.md) | Upgrading 0.5.0 and 0.6.0 with viewers | |
 | [lasting-decisions](lasting-decisions.md) | Erasures and removals last as revocations do | |
 
 ## Testing and measuring
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [limits-and-their-reasons](limits-and-their-reasons.md) | Limits that are not listed as bugs, and why | |
 | [fault-runs](fault-runs.md) | Every rehearsal with faults, failures included | |
 | [independent-check](independent-check.md) | Every run of the check that shares no code with the product | |
 | [ledger-simulation](ledger-simulation.md) | Simulating the session store | |
