@@ -35,4 +35,12 @@
 **Open.** A viewer who jumps into an ad at an edge where it has no place, or within 10 s of using another edge, still earns the tail. So does one who leaves an edge before its word has reached the replicas.
 Asking about every arrival was rejected, by reading: each question searches 10 s of rounds, and a lost site would bring thousands at once. `ad_failover.known_issue_a_jump_into_an_ad_at_a_new_edge_earns_its_tail` is expected to fail.
 
+The tester of the set, a model, found three more faults, for which no fix has been tried. 0.6.0 counted the first two rightly, and every tail with them.
+
+| Story | Cause |
+|---|---|
+| A viewer takes one segment of an ad from a second edge, pauses for over 10 s, and goes on at the first. The rest is void. | The replicas have forgotten the other lease, and their "no" is believed. |
+| A buffer is filled at several edges, faster than twice real time. The rest is void. | A long step is taken for a seek, and the replicas are not asked. `ads_begun.known_issue_a_buffer_that_is_filled_at_another_edge_looks_like_a_seek` is expected to fail. |
+| A viewer asks for segments that it is never sent, and the ad completes. | A request joins the set whatever its answer. |
+
 **Tests.** `ad_failover.the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek`, `an_ad_that_was_missed_or_sought_into…`, `a_short_skip_or_one_after_a_pause…` and `an_ad_that_was_begun_at_another_edge_earns_to_its_end`.

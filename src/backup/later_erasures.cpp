@@ -61,7 +61,10 @@ carried_erasures carry_erasures(origin::stored_keys& keys, std::optional<cluster
     (later ? *later : later.emplace()).merge(*std::move(operators_list));
   }
   if (later && lifts) {
-    later->merge({cluster::next_entry(then.map, then.pages, all, false, 0)});
+    // The list may have the erasure of a restore of a later backup.
+    const cluster::member_standing loss = opened(later).of(all);
+    later->merge(
+        {cluster::next_entry(then.map, then.pages, all, false, loss.revoked ? loss.changed_ms + 1 : 0)});
   }
   whole_list now = opened(later);
   return {[then = std::move(then), now = std::move(now)](member_id member, match_id match) {

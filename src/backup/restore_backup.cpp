@@ -105,12 +105,26 @@ void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster)
   }
 }
 
+/// In a restore in place, the origins' settings may lack an edge's move. Settings that move an origin have
+/// been written for this restore, whose cluster must keep no address of the one that made the backup.
+void take_addresses(cluster::cluster_map& map, const cluster::cluster_map& roster) {
+  for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
+    const cluster::node_entry& listed = roster.nodes(id);
+    if (listed.role() == cluster::origin && listed.state() != cluster::removed &&
+        listed.peer_address() != map.nodes(id).peer_address()) {
+      cluster::set_addresses(map, roster);
+      return;
+    }
+  }
+  cluster::readdress(map, roster);
+}
+
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
                           bucket_claim claim, const std::set<std::string>& ran_here) {
   store_contents store{.keys = origin::read_keys(from.keys()), .edges = from.intact_edges()};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
-  cluster::set_addresses(map, roster);
+  take_addresses(map, roster);
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
   store.bucket = share_bucket(store.keys, map_in(store.keys), map, claim, ran_here);

@@ -1,5 +1,6 @@
 #include "backup/later_erasures.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/lasting_decisions.h"
@@ -72,6 +73,19 @@ TEST(later_erasures, the_list_of_an_earlier_drill_brings_back_no_member) {
       restored(saved, std::nullopt, cluster::revocation_backup(), false, 1000).revocations()};
   EXPECT_TRUE(names_its_member(restored(saved, drill, {}, false, 1000), 5)) << "the same restore, repeated";
   EXPECT_FALSE(names_its_member(restored(saved, drill, {}, false, 2000), 5));
+}
+
+TEST(later_erasures, the_operators_list_mends_a_restore_of_a_later_backup_that_had_none) {
+  const cluster::cluster_map saved = restored_with_no_list();
+  const cluster::revocation_backup list{restored(saved, std::nullopt, {}, false, 2000).revocations()};
+  EXPECT_TRUE(names_its_member(restored(saved, list, cluster::revocation_backup(), false, 1000), 15));
+}
+
+TEST(later_erasures, known_issue_the_list_of_a_drill_with_a_later_backup_passes_for_whole) {
+  const cluster::cluster_map saved = restored_with_no_list();
+  const cluster::revocation_backup drill{
+      restored(saved, std::nullopt, cluster::revocation_backup(), false, 2000).revocations()};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(names_its_member(restored(saved, drill, {}, false, 1000), 15)), "");
 }
 
 TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessions) {

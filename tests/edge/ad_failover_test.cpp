@@ -786,6 +786,13 @@ TEST_F(past_break, the_edge_of_the_join_pays_for_an_ad_that_was_begun_at_another
   }
 }
 
+TEST(ads_begun, known_issue_a_buffer_that_is_filled_at_another_edge_looks_like_a_seek) {
+  edge::ads_begun viewer;
+  viewer.note_request(0, 0, 1000, segment_period_ms);
+  viewer.note_request(5, 0, 2000, segment_period_ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(viewer.has_had(0, 5, true)), "");
+}
+
 TEST(ad_subtitles, a_new_edge_first_reads_the_ad_servers_choice) {
   match_with_ads match(1);
   match.put_plan(R"({"ads":[],"vast":{"url":"http://ads/vast","requests_per_s":100}})");

@@ -31,7 +31,7 @@ class Restores(unittest.TestCase):
         self.assertIn("add --attempt 2", restore(whole).stderr)
         self.assertEqual(restore("--attempt", "2", whole).returncode, 0)
 
-    def test_a_node_is_where_the_settings_say_although_it_has_been_there_before(self) -> None:
+    def test_a_former_address_is_taken_only_if_an_origin_moves_too(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         settings = folder / "cluster/touchline.toml"
 
@@ -49,10 +49,14 @@ class Restores(unittest.TestCase):
             subprocess.run([PROGRAM, "add", "--cluster", settings.parent], check=True)
             self.assertEqual(url_in_map(rig), "http://localhost:9")
             subprocess.run([PROGRAM, "backup", "--cluster", settings.parent, folder / "backup"], check=True)
-        settings.write_text(first)
-        subprocess.run([PROGRAM, "restore", "--settings", settings, folder / "backup"], check=True)
-        with PlainRig(PROGRAM, folder) as rig:
-            self.assertEqual(url_in_map(rig), url)
+        origin_port = re.compile(r'(role = "origin"\n.*\npeer_port = )\d+')
+        origin_moved = origin_port.sub(rf"\g<1>{rig.port + 90}", first, count=1)
+        for attempt, text, expected in ("1", first, "http://localhost:9"), ("2", origin_moved, url):
+            settings.write_text(text)
+            restore = ("restore", "--settings", settings, "--attempt", attempt, folder / "backup")
+            subprocess.run([PROGRAM, *restore], check=True)
+            with PlainRig(PROGRAM, folder) as rig:
+                self.assertEqual(url_in_map(rig), expected)
 
     def test_it_does_not_let_retired_keys_back_in(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
