@@ -50,6 +50,7 @@ class rival final : public placement::placement_service {
   }
 
   void lost_place() override {}
+  void passed_on(const session_id& /*session*/) override {}
   void leave(const session_id& session) override { machine_.vacate(session); }
 
   int retry_after_s() override { return std::uniform_int_distribution(2, 8)(random_); }
@@ -69,7 +70,7 @@ class rival final : public placement::placement_service {
   [[nodiscard]] std::uint32_t limit_with_reserve() const override { return capacity(); }
   [[nodiscard]] double free_share() const override { return 1; }
 
-  std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> /*avoids*/,
+  std::optional<node_id> redirect_unplaced(const session_claims& session, placement::site_left /*left*/,
                                            bool /*redirected*/, std::uint64_t /*resource*/) override {
     if (which_ != design::ring_bounded || machine_.viewer_count() < capacity()) {
       return std::nullopt;

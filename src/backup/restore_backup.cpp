@@ -193,6 +193,10 @@ cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scr
   return cluster::no_store;
 }
 
+bool has_data_of(const cluster::node_settings& node, const cluster::data_owner& owner) {
+  return owner.store != cluster::no_store && cluster::place_of(node.data_dir, owner);
+}
+
 void forget_members(const fs::path& ledger_file, const store_contents& store) {
   store::sqlite_file ledger(ledger_file);
   sessions::forget_members(ledger, next_segments_in(store.keys), store.erased_since);
@@ -282,7 +286,7 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
     if (with_data.empty()) {
       original.store = store_copied_in(from, node.data_dir / "ledger.db.probe");
     }
-    if (original.store != cluster::no_store && cluster::place_of(node.data_dir, original)) {
+    if (has_data_of(node, original)) {
       ran_here.insert(node.name);
     }
     with_data.push_back(&node);
