@@ -8,4 +8,6 @@
 
 **Fix.** A host's list counts only if the host has data of the store that was backed up, or the list has been through a restore.
 
-**Test.** `later_erasures.the_list_of_an_empty_store_brings_back_no_member`.
+[One rule has since replaced this mend](earlier-drill-undid-an-erasure.md).
+
+**Test.** `later_erasures.no_earlier_restore_on_a_host_changes_what_the_next_one_finds`.

@@ -8,4 +8,4 @@
 
 **Why it is open.** To hide every member of an older backup would take the reach out of its reports. Reading the old ledgers was not tried. The member must be erased again.
 
-**Test.** `Revocations.known_issue_a_restore_undoes_the_changes_that_no_list_has` shows the same gap for revocations.
+**Test.** `later_erasures.known_issue_one_that_an_earlier_release_made_is_in_no_list` is expected to fail.

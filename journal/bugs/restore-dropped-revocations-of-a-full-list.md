@@ -24,6 +24,6 @@ A new entry is dated after every entry in the map, so it also beats a dropped on
 **Cost.** The map's list can be twice as long as before, about 240 KB.
 
 **What remains.** An origin that was away for 5,000 lifts can put an old revocation back, until another origin's next step, half a second later.
-Entries that 0.5.0 forgot are gone, so a restore of one of its backups can shut those members out again. Neither lets anybody in.
+That lets nobody in. A restore [works out the entries that 0.5.0 forgot](old-full-list-shut-members-out-again.md).
 
 **Tests.** `Revocations.ARestoreKeepsWhatChangedInAFullList`, `…AMergeDropsNoneForLackOfRoom` and `…ALiftedEntryThatTheMapHasDropped…`.

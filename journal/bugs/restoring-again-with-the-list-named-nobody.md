@@ -4,4 +4,4 @@ The model that tested screens restored on empty disks, started the cluster, and 
 
 The first attempt left its erasure of everybody in the disks' lists. Those were merged with the operator's, so the whole looked like a list that had begun after the loss.
 
-The two are now judged apart, and either can lift the erasure. The test is `later_erasures.the_operators_list_mends_an_attempt_that_had_none`.
+The two are now judged apart, and either can lift the erasure. [One rule has since replaced this mend](earlier-drill-undid-an-erasure.md). The test is `later_erasures.no_earlier_restore_on_a_host_changes_what_the_next_one_finds`.

@@ -8,4 +8,4 @@ erasure, yet its epoch had moved on to cover every session.
 A restore now copies the earlier erasure, with its epoch, to an entry of its own, and lifts the new one as usual. Keeping the old epoch only where there is a list would not do, since every host must write the same store.
 The cost is one more entry in the list.
 
-The test is `later_erasures.a_restore_with_a_list_forgets_only_whom_an_earlier_one_with_none_forgot`.
+[One rule has since replaced this mend](earlier-drill-undid-an-erasure.md). The test is `later_erasures.a_restore_with_a_list_forgets_only_whom_an_earlier_one_with_none_forgot`.

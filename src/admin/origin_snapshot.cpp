@@ -47,6 +47,14 @@ void list_silent_feeds(const std::vector<match_figures>& figures, millis now_ms,
   }
 }
 
+void list_missing_revocations(const cluster::cluster_map& map, json& problems) {
+  if (map.doubted_before_epoch() != 0 && map.awaited_revocations().empty()) {
+    problems.push_back(
+        "no member can join, since no restored node has the revocations that were made after the backup. "
+        "Restore again with --revocations, or with --no-revocations if you have no list");
+  }
+}
+
 void list_barred(const cluster::cluster_map& map, json& problems) {
   for (const cluster::node_entry& node : map.nodes()) {
     if (node.barred()) {
@@ -276,6 +284,7 @@ json origin_status::snapshot() const {
   }
   list_cuts(problems);
   list_barred(view_.map(), problems);
+  list_missing_revocations(view_.map(), problems);
   list_video_problems(problems);
   list_silent_feeds(figures, shown_time_ms(), problems);
   if (const std::vector<std::string> stale = stale_totals(figures); !stale.empty()) {

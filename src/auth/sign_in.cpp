@@ -24,6 +24,10 @@ bool answered_if_shut_out(const cluster::map_view& view, member_id member,
     refuse_for_now(reply, "the cluster has been restored, and is collecting the later revocations");
     return true;
   }
+  if (view.map().doubted_before_epoch() != 0) {
+    refuse_for_now(reply, "the cluster has been restored without its list of revocations");
+    return true;
+  }
   const bool revoked = cluster::is_revoked(view, member);
   if (revoked) {
     refuse_revoked(reply);

@@ -101,22 +101,13 @@ void forget_archives(origin::stored_keys& keys) {
   }
 }
 
-bucket_shares share_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
-                           const cluster::cluster_map& after, bucket_claim claim,
-                           const std::set<std::string>& ran_here) {
-  const auto stays = [&](const cluster::node_entry& node) {
-    const auto was = std::ranges::find(before.nodes(), node.name(), &cluster::node_entry::name);
-    return ran_here.contains(node.name()) && node.role() == cluster::origin &&
-           node.state() != cluster::removed && was != before.nodes().end() &&
-           was->peer_address() == node.peer_address();
-  };
-  const bool takes_its_place = std::ranges::any_of(after.nodes(), stays);
+bucket_shares share_bucket(origin::stored_keys& keys, bucket_claim claim, bool replaces_it) {
   bucket_shares shares;
   for (auto& [key, head] : heads_in(keys)) {
     if (!model::has_archive(head.info()) && !head.has_archive()) {
       continue;
     }
-    if (claim == bucket_claim::sole || (takes_its_place && !head.shares_archive_folder())) {
+    if (claim == bucket_claim::sole || (replaces_it && !head.shares_archive_folder())) {
       shares.claimed.insert(head.info().id());
     } else {
       shares.has_others = true;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "backup/backup_folder.h"
-#include "cluster/map.pb.h"
 #include "model/types.h"
 #include "origin/etcd/store_loader.h"
 
@@ -31,11 +30,9 @@ struct bucket_shares {
   std::set<match_id> claimed;  // those whose folders this host may take over (origin/archive/bucket_claims.h)
   bool has_others = false;
 };
-/// For a restore from `before` to `after`. It changes the keys to say that the first cluster may be running
-/// still, so that none of their video is deleted from the bucket. That cluster is gone if the operator says
-/// so, or if an origin that `ran_here`, on this host's disk, keeps its address.
-bucket_shares share_bucket(origin::stored_keys& keys, const cluster::cluster_map& before,
-                           const cluster::cluster_map& after, bucket_claim claim,
-                           const std::set<std::string>& ran_here);
+/// For a restore. It changes the keys to say that the first cluster may be running still, so that none of
+/// their video is deleted from the bucket. That cluster is gone if the operator says so, or if this one
+/// `replaces_it`.
+bucket_shares share_bucket(origin::stored_keys& keys, bucket_claim claim, bool replaces_it);
 
 }  // namespace touchline::backup

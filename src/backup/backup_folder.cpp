@@ -1,6 +1,5 @@
 #include "backup/backup_folder.h"
 
-#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include "util/bytes.h"
@@ -57,7 +56,6 @@ void backup_folder::write_manifest(const cluster::data_owner& restored) const {
   const nlohmann::json manifest{{"version", format_version},
                                 {"cluster_id", restored.cluster_id},
                                 {"restored_store", cluster::store_text(restored.store)},
-                                {"finished_ms", absl::ToUnixMillis(absl::Now())},
                                 {"files", std::move(files)}};
   util::write_file(unfinished(), manifest.dump(2) + "\n");
   fs::rename(unfinished(), path / manifest_name);
@@ -98,10 +96,6 @@ cluster::data_owner backup_folder::verify(missing_blobs policy) const {
   }
   return {manifest.at("cluster_id"),
           std::stoull(manifest.at("restored_store").get<std::string>(), nullptr, 16)};
-}
-
-millis backup_folder::finished_ms() const {
-  return nlohmann::json::parse(util::read_file(path / manifest_name)).value("finished_ms", millis{0});
 }
 
 }  // namespace touchline::backup

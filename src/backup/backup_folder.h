@@ -38,8 +38,6 @@ struct backup_folder {
   /// Gives that owner, having checked every file. Throws, naming the cause. With `accept`, it leaves blobs
   /// and edges to has_blob() and intact_edges().
   [[nodiscard]] cluster::data_owner verify(missing_blobs policy = missing_blobs::refuse) const;
-  /// 0 if an earlier release made it.
-  [[nodiscard]] millis finished_ms() const;
   /// Their names.
   [[nodiscard]] std::set<std::string> intact_edges() const;
 };

@@ -105,29 +105,20 @@ void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster)
   }
 }
 
-/// In a restore in place, the origins' settings may lack an edge's move. Settings that move an origin have
-/// been written for this restore, whose cluster must keep no address of the one that made the backup.
-void take_addresses(cluster::cluster_map& map, const cluster::cluster_map& roster) {
-  for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
-    const cluster::node_entry& listed = roster.nodes(id);
-    if (listed.role() == cluster::origin && listed.state() != cluster::removed &&
-        listed.peer_address() != map.nodes(id).peer_address()) {
-      cluster::set_addresses(map, roster);
-      return;
-    }
-  }
-  cluster::readdress(map, roster);
-}
-
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
-                          bucket_claim claim, const std::set<std::string>& ran_here) {
+                          bucket_claim claim, bool origin_ran_here) {
   store_contents store{.keys = origin::read_keys(from.keys()), .edges = from.intact_edges()};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
-  take_addresses(map, roster);
+  const bool in_place = is_in_place(map, roster);
+  if (in_place) {
+    cluster::readdress(map, roster);  // as at any start, since the origins' settings may lack an edge's move
+  } else {
+    cluster::set_addresses(map, roster);
+  }
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
-  store.bucket = share_bucket(store.keys, map_in(store.keys), map, claim, ran_here);
+  store.bucket = share_bucket(store.keys, claim, in_place && origin_ran_here);
   cluster::await_revocations(map);
   map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
@@ -193,8 +184,9 @@ cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scr
   return cluster::no_store;
 }
 
-bool has_data_of(const cluster::node_settings& node, const cluster::data_owner& owner) {
-  return owner.store != cluster::no_store && cluster::place_of(node.data_dir, owner);
+/// Where the node still has data of that store.
+std::optional<fs::path> data_of(const cluster::node_settings& node, const cluster::data_owner& owner) {
+  return owner.store != cluster::no_store ? cluster::place_of(node.data_dir, owner) : std::nullopt;
 }
 
 void forget_members(const fs::path& ledger_file, const store_contents& store) {
@@ -249,25 +241,26 @@ void claim_bucket(const cluster::node_settings& node, const bucket_shares& bucke
   if (bucket.has_others && !node.archive.url.empty()) {
     log::warn(
         "the cluster that made this backup may still be running, so this one will delete none of those "
-        "matches' video from the bucket, unless another origin host has its old address and data",
+        "matches' video from the bucket, unless every origin has its old address, and one its old data",
         {{"mend", "if that cluster is gone, run this again with --take-bucket"}});
   }
 }
 
 }  // namespace
 
-bool restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt, missing_blobs policy,
-                    std::optional<cluster::revocation_backup> operators_list, bucket_claim claim) {
+cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
+                                     std::uint32_t attempt, missing_blobs policy, operators_word word,
+                                     bucket_claim claim) {
   const backup_folder from{folder};
   ctl::progress shown;
   cluster::data_owner owner = from.verify(policy);
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> with_data;
   std::list<util::file_lock> locks;
-  std::optional<cluster::revocation_backup> later;
+  const cluster::cluster_map& roster = nodes.front().roster;
+  later_erasures later(origin::read_keys(from.keys()), std::move(word));
   cluster::data_owner original{owner.cluster_id};
-  std::set<std::string> ran_here;  // the nodes that still have data of the store that was backed up
+  bool origin_ran_here = false;
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
@@ -281,22 +274,21 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
                        fmt::format("another restore is writing {}; wait for it", node.data_dir.string()));
     cluster::open_data_folder(node.data_dir, owner.cluster_id);
     if (auto saved = cluster::revocations_in(node.data_dir, owner.cluster_id)) {
-      (later ? *later : later.emplace()).merge(*std::move(saved));
+      later.add(*std::move(saved));
     }
     if (with_data.empty()) {
       original.store = store_copied_in(from, node.data_dir / "ledger.db.probe");
     }
-    if (has_data_of(node, original)) {
-      ran_here.insert(node.name);
+    if (const std::optional<fs::path> place = data_of(node, original)) {
+      origin_ran_here |= node.role == cluster::process_role::origin;
+      if (auto saved = cluster::revocations_at(*place)) {
+        later.add_original(roster.nodes(static_cast<int>(node.self)), *std::move(saved));
+      }
     }
     with_data.push_back(&node);
   }
-  store_contents store = read_store(from, nodes.front().roster, policy, claim, ran_here);
-  // Each attempt has two dates: that of its erasure, and that of the lifting.
-  auto [erased_since, has_list] =
-      carry_erasures(store.keys, later, !ran_here.empty(), from.finished_ms() + (2 * millis{attempt}),
-                     std::move(operators_list));
-  store.erased_since = std::move(erased_since);
+  store_contents store = read_store(from, roster, policy, claim, origin_ran_here);
+  store.erased_since = later.erased_since();
   for (const cluster::node_settings* node : with_data) {
     require_unused(*node, owner, store, attempt);
   }
@@ -310,14 +302,15 @@ bool restore_backup(const fs::path& folder, const std::vector<cluster::node_sett
   }
   for (const cluster::node_settings& node : nodes) {
     switch_over(node, owner);
-    if (later && node.role != cluster::process_role::etcd) {
-      cluster::write_revocations(node.data_dir / cluster::revocations_file, *later);
+    if (node.role != cluster::process_role::etcd) {
+      cluster::write_revocations(node.data_dir / cluster::revocations_file, later.list());
+      cluster::write_verdict(node.data_dir, later.verdict());
     }
     if (node.role == cluster::process_role::origin) {
       claim_bucket(node, store.bucket);
     }
   }
-  return has_list;
+  return with_data.empty() ? later.verdict() : cluster::verdict_in(with_data.front()->data_dir);
 }
 
 void note_start(const fs::path& data_dir) {

@@ -5,12 +5,11 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <vector>
 
 #include "backup/backup_folder.h"
+#include "backup/later_erasures.h"
 #include "cluster/config/settings.h"
-#include "cluster/saved_revocations.h"
 
 namespace touchline::backup {
 
@@ -18,11 +17,11 @@ namespace touchline::backup {
 /// if the backup is damaged, incomplete or another cluster's, or a node is running or has run this attempt
 /// before. So a restore that fails can be repeated.
 ///
-/// Later revocations are taken from the nodes' data folders and from `operators_list`. False if none of those
-/// had a list that goes back to the backup.
-bool restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt, missing_blobs policy,
-                    std::optional<cluster::revocation_backup> operators_list, bucket_claim claim);
+/// Later revocations are taken from the nodes' data folders and from the operator. The verdict is this
+/// host's.
+cluster::list_verdict restore_backup(const std::filesystem::path& folder,
+                                     const std::vector<cluster::node_settings>& nodes, std::uint32_t attempt,
+                                     missing_blobs policy, operators_word word, bucket_claim claim);
 
 /// A node calls this before it uses its data. The attempt that restored it cannot be repeated from then on.
 void note_start(const std::filesystem::path& data_dir);

@@ -34,7 +34,8 @@ void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::p
   const cluster::cluster_map map = map_in(origin::decode_keys(answer.at("keys").get<origin::stored_keys>()));
   const util::file_lock lock(file.string() + ".lock", std::chrono::minutes(1),
                              "another command is writing it");
-  cluster::revocation_backup all = cluster::read_revocations(file).value_or(cluster::revocation_backup());
+  cluster::revocation_backup all = cluster::read_revocations(file).value_or(
+      cluster::revocation_backup{.lost_before_epoch = cluster::listless_before_epoch(map)});
   const std::size_t pages_before = all.pages.size();
   fetch_pages(cluster, map, all.pages);
   all.merge({map.revocations()});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "cluster/features.h"
 #include "model/replay.h"
@@ -117,6 +118,16 @@ std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,
     }
   }
   return {};
+}
+
+bool is_in_place(const cluster::cluster_map& map, const cluster::cluster_map& roster) {
+  return std::ranges::all_of(
+      std::views::iota(0, std::min(map.nodes_size(), roster.nodes_size())), [&](int id) {
+        const cluster::node_entry& was = map.nodes(id);
+        const cluster::node_entry& listed = roster.nodes(id);
+        return was.role() != cluster::origin || was.state() == cluster::removed ||
+               (listed.state() != cluster::removed && listed.peer_address() == was.peer_address());
+      });
 }
 
 std::vector<std::vector<node_id>> copy_groups(const cluster::cluster_map& map, std::size_t max_group_size) {

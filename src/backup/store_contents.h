@@ -39,6 +39,11 @@ std::map<std::string, sealed_blob> sealed_blobs_in(const origin::stored_keys& ke
 std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,
                                           const std::function<bool(const std::string& edge)>& is_copied);
 
+/// The restored cluster takes the place of the one that made the backup, so that they cannot both run: it has
+/// each of that one's origins, at its address. Otherwise it may be a copy, which must leave the original
+/// alone.
+bool is_in_place(const cluster::cluster_map& map, const cluster::cluster_map& roster);
+
 /// Every edge that has not been removed, in groups to copy at the same time. An edge's disk is busy while
 /// it makes its copy, so no two of a group hold the same shard.
 std::vector<std::vector<node_id>> copy_groups(const cluster::cluster_map& map, std::size_t max_group_size);

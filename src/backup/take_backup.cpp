@@ -58,6 +58,8 @@ std::string layout_of(cluster::cluster_map map) {
   map.clear_revocation_pages();
   map.clear_revoked_sessions();
   map.clear_awaited_revocations();
+  map.clear_doubted_before_epoch();
+  map.clear_unnamed_before_epoch();
   return map.SerializeAsString();
 }
 

@@ -15,17 +15,13 @@ member_id erasure_key(member_id member, match_id match) {
   return util::stable_hash(fmt::format("erased {} from {}", member, match));
 }
 
-member_id earlier_loss_key() {
-  return util::stable_hash("erased by an earlier restore");
-}
-
 bool is_erased(const map_view& view, member_id member, match_id match, const session_id& session) {
   const auto covers = [&](member_id key) {
     const std::optional<member_standing> erasure = standing_of(view.map(), view.pages(), key);
     return erasure && erasure->revoked && session.join_epoch < erasure->epoch;
   };
   return covers(erasure_key(member)) || covers(erasure_key(member, match)) ||
-         covers(erasure_key(everybody)) || covers(earlier_loss_key());
+         session.join_epoch < listless_before_epoch(view.map());
 }
 
 member_id removal_key(const node_entry& edge) {

@@ -9,16 +9,11 @@
 
 namespace touchline::cluster {
 
-/// A restore erases everybody, since it cannot tell who was. Any host that has a later list lifts that.
-constexpr member_id everybody = 0;
-
 /// For an erasure from every match.
 member_id erasure_key(member_id member);
 member_id erasure_key(member_id member, match_id match);
-/// Where a restore keeps an erasure of everybody that its backup has, so that lifting its own spares that
-/// one.
-member_id earlier_loss_key();
 /// An erasure covers the sessions that joined before the map had it. The member may join again.
+/// Without a list, a restore cannot tell who was erased, so all of its sessions count as erased.
 bool is_erased(const map_view& view, member_id member, match_id match, const session_id& session);
 
 /// It covers the edge's host, so the name is free on a host that the operator gives it anew.

@@ -57,6 +57,11 @@ std::string why_unusable(const cluster_map& map, const map_view& view) {
   return nodes_valid && shards_valid ? "" : "it refers to a site or node that it does not list";
 }
 
+bool has_left(const node_entry& node, const node_entry& listed) {
+  return addresses_of(listed) != addresses_of(node) &&
+         std::ranges::count(node.former_addresses(), addresses_of(listed)) > 0;
+}
+
 bool set_addresses(cluster_map& map, const cluster_map& roster) {
   bool changed = false;
   for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
@@ -73,8 +78,7 @@ void readdress(cluster_map& map, const cluster_map& roster) {
   map.set_origin_rtt_ms(std::max(map.origin_rtt_ms(), roster.origin_rtt_ms()));
   for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
     node_entry& node = *map.mutable_nodes(id);
-    const std::string listed = addresses_of(roster.nodes(id));
-    if (std::ranges::count(node.former_addresses(), listed) == 0) {
+    if (!has_left(node, roster.nodes(id))) {
       move_node(node, roster.nodes(id));
       if (node.region().empty()) {
         node.set_region(roster.nodes(id).region());
@@ -82,7 +86,7 @@ void readdress(cluster_map& map, const cluster_map& roster) {
       if (!node.has_etcd_member() && roster.nodes(id).has_etcd_member()) {
         *node.mutable_etcd_member() = roster.nodes(id).etcd_member();
       }
-    } else if (listed != addresses_of(node)) {
+    } else {
       log::warn(
           "the settings file has a former address, which is not used",
           {{"of", node.name()}, {"mend", "copy the newest file here, or run 'touchline add' to go back"}});

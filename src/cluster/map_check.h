@@ -10,6 +10,9 @@ namespace touchline::cluster {
 /// Why the node with this view cannot use the map, and the mend. Empty if it can.
 std::string why_unusable(const cluster_map& map, const map_view& view);
 
+/// Settings list the node at an address from which it has moved.
+bool has_left(const node_entry& node, const node_entry& listed);
+
 /// Takes the roster's `origin_rtt_ms`, and its addresses and regions for the nodes that are in both. True if
 /// any differed.
 bool set_addresses(cluster_map& map, const cluster_map& roster);

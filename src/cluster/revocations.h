@@ -8,6 +8,7 @@
 // looks at one member at a time and drops nothing: lists can be merged in any order, and in pieces.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -30,6 +31,11 @@ bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id
 /// Only the map can show that a member of a page has been let back in. A node that has none serves nobody.
 inline bool is_revoked(const map_view& view, member_id member) {
   return view.map().epoch() != 0 && is_revoked(view.map(), view.pages(), member);
+}
+
+/// No list is known to have the erasures of the sessions that joined before this epoch.
+inline std::uint64_t listless_before_epoch(const cluster_map& map) {
+  return std::max(map.doubted_before_epoch(), map.unnamed_before_epoch());
 }
 
 revoked_session revocation_of(match_id match, const session_id& session);

@@ -125,7 +125,7 @@ std::optional<revocation_backup> read_revocations(const fs::path& file) {
   if (!bytes.starts_with(util::sha256(contents)) || !copy.ParseFromString(contents)) {
     return std::nullopt;
   }
-  revocation_backup all{copy.entries()};
+  revocation_backup all{.entries = copy.entries(), .lost_before_epoch = copy.lost_before_epoch()};
   for (std::string& page : *copy.mutable_pages()) {
     const page_id id = id_of_page(page);
     all.pages.emplace(id, share(std::move(page)));
@@ -136,11 +136,20 @@ std::optional<revocation_backup> read_revocations(const fs::path& file) {
 void write_revocations(const fs::path& file, const revocation_backup& all) {
   revocation_copy copy;
   *copy.mutable_entries() = all.entries;
+  copy.set_lost_before_epoch(all.lost_before_epoch);
   for (const auto& [id, bytes] : all.pages) {
     copy.add_pages(*bytes);
   }
   const std::string contents = copy.SerializeAsString();
   util::write_file(file, util::sha256(contents) + contents);
+}
+
+std::optional<revocation_backup> revocations_at(const fs::path& place) {
+  std::optional<revocation_backup> list = read_revocations(place / revocations_file);
+  if (list) {
+    list->pages.merge(read_pages(place / pages_folder));
+  }
+  return list;
 }
 
 std::optional<revocation_backup> revocations_in(const fs::path& data_dir, const std::string& cluster_id) {
@@ -156,13 +165,31 @@ std::optional<revocation_backup> revocations_in(const fs::path& data_dir, const 
   return has_list || !all.pages.empty() ? std::optional(std::move(all)) : std::nullopt;
 }
 
+void write_verdict(const fs::path& data_dir, list_verdict verdict) {
+  if (verdict != list_missing) {
+    util::write_file(data_dir / list_verdict_Name(verdict), "");
+  }
+}
+
+list_verdict verdict_in(const fs::path& data_dir) {
+  const auto is_marked = [&](list_verdict verdict) {
+    return fs::exists(data_dir / list_verdict_Name(verdict));
+  };
+  if (is_marked(list_whole) && read_revocations(data_dir / revocations_file)) {
+    return list_whole;
+  }
+  return is_marked(list_waived) ? list_waived : list_missing;
+}
+
 revocation_storage open_revocations(const node_context& node) {
   const fs::path& folder = node.settings.data_dir;
   return {revocations_in(folder, node.settings.owner.cluster_id).value_or(revocation_backup()),
-          std::bind_front(&list_writer::save, std::make_shared<list_writer>(node.loop, folder))};
+          std::bind_front(&list_writer::save, std::make_shared<list_writer>(node.loop, folder)),
+          verdict_in(folder)};
 }
 
 void await_revocations(cluster_map& map) {
+  map.set_doubted_before_epoch(map.epoch() + 1);
   map.clear_awaited_revocations();
   for (int id = 0; id < map.nodes_size(); ++id) {
     map.add_awaited_revocations(id);
@@ -176,7 +203,10 @@ void await_added_nodes(cluster_map& map, int first) {
 }
 
 saved_revocations::saved_revocations(map_view& view, revocation_storage storage)
-    : view_(view), known_(std::move(storage.loaded.entries)), save_(std::move(storage.save)) {
+    : view_(view),
+      known_(std::move(storage.loaded.entries)),
+      save_(std::move(storage.save)),
+      verdict_(storage.verdict) {
   for (auto& [id, bytes] : storage.loaded.pages) {
     view.add_page(std::move(bytes));
   }
@@ -212,7 +242,7 @@ void saved_revocations::add(const revocation_list& entries) {
 }
 
 void saved_revocations::hear(node_id from, const revocation_list& entries,
-                             const google::protobuf::RepeatedField<page_id>& pages) {
+                             const google::protobuf::RepeatedField<page_id>& pages, list_verdict verdict) {
   if (!merge_revocations(known_, entries, 0).empty()) {
     save();
   }
@@ -220,6 +250,7 @@ void saved_revocations::hear(node_id from, const revocation_list& entries,
     view_.note_offer({from, std::move(lacking)});
   } else if (entries.size() < max_unlisted) {
     listed_nodes_.insert(from);
+    verdict_ = std::max(verdict_, verdict);
   }
 }
 
@@ -237,7 +268,21 @@ bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
       merged || gained_pages || !some_shard_has_started(next)) {
     progress_ms_ = now_ms;
   }
-  return stop_awaiting(next, now_ms) || merged || skipped;
+  const bool awaits_fewer = stop_awaiting(next, now_ms);
+  return apply_verdict(next) || awaits_fewer || merged || skipped;
+}
+
+bool saved_revocations::apply_verdict(cluster_map& next) const {
+  // A node that is still awaited may bring a whole list.
+  const bool gives_up = verdict_ == list_waived && next.awaited_revocations().empty();
+  if (next.doubted_before_epoch() == 0 || (verdict_ != list_whole && !gives_up)) {
+    return false;
+  }
+  if (gives_up) {
+    next.set_unnamed_before_epoch(next.doubted_before_epoch());
+  }
+  next.clear_doubted_before_epoch();
+  return true;
 }
 
 bool saved_revocations::stop_awaiting(cluster_map& next, millis now_ms) {

@@ -22,6 +22,7 @@ struct backup_options {
   bool partial = false;
   bool no_archive = false;
   bool take_bucket = false;
+  bool no_revocations = false;
 
   [[nodiscard]] backup::missing_blobs policy() const {
     return partial ? backup::missing_blobs::accept : backup::missing_blobs::refuse;
@@ -80,17 +81,32 @@ void require_etcd_certificate(const cluster::settings_file& file,
   fmt::print("etcd has a new certificate, for {}.\n", fmt::join(hosts, ", "));
 }
 
-std::optional<cluster::revocation_backup> operators_revocations(const backup_options& options) {
+backup::operators_word operators_word_in(const backup_options& options) {
+  const std::filesystem::path folder = std::filesystem::absolute(options.here.settings).parent_path();
   const std::filesystem::path file =
-      options.revocations.empty()
-          ? std::filesystem::path(options.here.settings).parent_path() / cluster::revocations_file
-          : options.revocations;
+      options.revocations.empty() ? folder / cluster::revocations_file : options.revocations;
   std::optional<cluster::revocation_backup> list = cluster::read_revocations(file);
   if (!list && std::filesystem::exists(file)) {
     throw std::runtime_error(fmt::format(
         "{} is damaged, or this user cannot read it. Copy it again, or do without it", file.string()));
   }
-  return list;
+  // Commands keep only the list beside their cluster.json up to date.
+  return {.list = std::move(list),
+          .is_current = !options.revocations.empty() || std::filesystem::exists(ctl::cluster_json_at(folder)),
+          .waives = options.no_revocations};
+}
+
+std::string advice_on(cluster::list_verdict verdict) {
+  if (verdict == cluster::list_whole) {
+    return "Revocations stay in force, as far as this host had heard of them.";
+  }
+  return "This host has no list of revocations that goes on from the backup. If no other host has one, " +
+         (verdict == cluster::list_waived
+              ? "those that were made since are undone, so make them again."
+              : fmt::format(
+                    "no member can join. In that case run this again with --revocations and the {} in "
+                    "your cluster's folder, or with --no-revocations if you have none.",
+                    cluster::revocations_file));
 }
 
 int restore(const backup_options& options) {
@@ -98,22 +114,14 @@ int restore(const backup_options& options) {
   for (const ctl::node_record& node : options.here.nodes()) {
     nodes.push_back(cluster::load_node_settings(options.here.settings, node.name, options.here.data_dir));
   }
-  const bool had_revocations = backup::restore_backup(
-      options.folder, nodes, options.attempt, options.policy(), operators_revocations(options),
+  const cluster::list_verdict verdict = backup::restore_backup(
+      options.folder, nodes, options.attempt, options.policy(), operators_word_in(options),
       options.take_bucket ? backup::bucket_claim::sole : backup::bucket_claim::none);
   require_etcd_certificate(cluster::read_settings_file(options.here.settings), nodes);
   for (const cluster::node_settings& node : nodes) {
     fmt::print("Restored {}\n", node.data_dir.string());
   }
-  if (had_revocations) {
-    fmt::print("Revocations stay in force, as far as this host had heard of them.\n");
-  } else {
-    fmt::print(
-        "This host has no list of revocations. If no other host has one, those that were made after the "
-        "backup are undone. To keep them, run this again with --revocations and the {} in your cluster's "
-        "folder, or else make them again.\n",
-        cluster::revocations_file);
-  }
+  fmt::print("{}\n", advice_on(verdict));
   fmt::print("When every host has been restored, start the cluster.\n");
   return 0;
 }
@@ -136,8 +144,10 @@ action declare_restore(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_option("--revocations", options->revocations,
-                 "The list that 'touchline revoke' keeps (revocations.list, beside the settings)")
+                 "The list that 'touchline revoke' keeps in your cluster's folder (revocations.list)")
       ->check(CLI::ExistingFile);
+  app.add_flag("--no-revocations", options->no_revocations,
+               "If no host has that list, let members in all the same, even those revoked since the backup");
   app.add_option("--attempt", options->attempt,
                  "Counts the restores from this backup; the same on every host (1)");
   app.add_flag("--partial", options->partial,

@@ -57,6 +57,7 @@ class edge_sessions_impl final : public edge_sessions {
       *report.mutable_revocations() = revocations_.unlisted();
       report.mutable_revocation_pages()->Assign(revocations_.unlisted_pages().begin(),
                                                 revocations_.unlisted_pages().end());
+      report.set_list_verdict(revocations_.verdict());
     });
     timer_.every(tick_ms, [this] {
       replicas_.tick();

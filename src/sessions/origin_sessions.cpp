@@ -216,7 +216,7 @@ class origin_sessions_impl final : public origin_sessions {
       accounts_.note_revoked(each);
     }
     if (report.shard_count() > 0) {
-      revocations_.hear(from, report.revocations(), report.revocation_pages());
+      revocations_.hear(from, report.revocations(), report.revocation_pages(), report.list_verdict());
     }
     hold_back_emptied_shards(report);
     if (const std::optional<millis> now_ms = context_.time.now_ms()) {

@@ -9,83 +9,149 @@
 namespace touchline::backup {
 namespace {
 
-/// The map once the origins have taken in the hosts' list, ten epochs after the backup.
-cluster::cluster_map restored(const cluster::cluster_map& saved,
-                              std::optional<cluster::revocation_backup> list,
-                              std::optional<cluster::revocation_backup> operators_list = {},
-                              bool ran_here = true, millis dated_ms = 0) {
-  origin::stored_keys keys;
-  keys[origin::map_key] = cluster::stored_form(saved);
-  carry_erasures(keys, list, ran_here, dated_ms, std::move(operators_list));
-  cluster::cluster_map map = map_in(keys);
-  if (list) {
-    cluster::merge_revocations(*map.mutable_revocations(), list->entries, map.epoch() + 1);
-  }
-  map.set_epoch(map.epoch() + 10);
+constexpr member_id alice = 7;
+
+cluster::cluster_map first_backup() {
+  cluster::cluster_map map;
+  map.add_nodes()->set_role(cluster::origin);
+  map.mutable_nodes(0)->set_peer_address("home:1");
+  map.set_epoch(10);
   return map;
 }
 
-cluster::cluster_map restored_with_no_list() {
-  cluster::cluster_map map;
-  map.add_nodes()->set_role(cluster::origin);
-  map.set_epoch(10);
-  return restored(map, std::nullopt);
+/// What a restore finds on its one host.
+struct host {
+  std::optional<cluster::revocation_backup> original;  // of the store that was backed up
+  cluster::revocation_backup others;
+  operators_word word;
+  std::string address = "home:1";
+};
+
+operators_word operators(cluster::revocation_backup list = {}) {
+  return {.list = std::move(list), .is_current = true};
 }
 
-bool names_its_member(const cluster::cluster_map& map, std::uint32_t join_epoch) {
+/// The map of the restored store, ten epochs on.
+cluster::cluster_map restored(cluster::cluster_map map, const host& found) {
+  later_erasures later({{origin::map_key, cluster::stored_form(map)}}, found.word);
+  later.add(found.others);
+  if (found.original) {
+    cluster::node_entry listed;
+    listed.set_peer_address(found.address);
+    later.add_original(listed, *found.original);
+  }
+  cluster::await_revocations(map);
+  cluster::map_view view(0, map);
+  cluster::saved_revocations saved(view, {.loaded = later.list(), .verdict = later.verdict()});
+  map.set_epoch(map.epoch() + 1);
+  saved.restore_into(map, 0);
+  map.set_epoch(map.epoch() + 9);
+  return map;
+}
+
+cluster::revocation_backup list_of(const cluster::cluster_map& map) {
+  return {map.revocations()};
+}
+
+bool names_alice(const cluster::cluster_map& map, std::uint32_t join_epoch) {
   session_id session{};
   session.join_epoch = join_epoch;
-  return !cluster::is_erased(cluster::map_view(0, map), 7, 1, session);
+  return !cluster::is_erased(cluster::map_view(0, map), alice, 1, session);
+}
+
+bool admits_members(const cluster::cluster_map& map) {
+  return map.awaited_revocations().empty() && map.doubted_before_epoch() == 0;
+}
+
+cluster::cluster_map restored_with_no_list() {
+  return restored(first_backup(), {.word = {.waives = true}});
+}
+
+TEST(later_erasures, with_no_list_nobody_is_named_and_nobody_joins_unless_the_operator_waives_it) {
+  const cluster::cluster_map waiting = restored(first_backup(), {});
+  EXPECT_FALSE(admits_members(waiting));
+  EXPECT_FALSE(names_alice(waiting, 10));
+  EXPECT_TRUE(admits_members(restored_with_no_list()));
+  EXPECT_FALSE(names_alice(restored_with_no_list(), 10));
+  EXPECT_TRUE(names_alice(restored_with_no_list(), 11));
 }
 
 TEST(later_erasures, a_restore_with_a_list_forgets_only_whom_an_earlier_one_with_none_forgot) {
   cluster::cluster_map map = restored_with_no_list();
   for (int round = 0; round < 3; ++round) {
-    map = restored(map, cluster::revocation_backup{map.revocations()});
-    EXPECT_FALSE(names_its_member(map, 10));
-    EXPECT_TRUE(names_its_member(map, 15));
+    map = restored(map, {.original = list_of(map)});
+    EXPECT_FALSE(names_alice(map, 10));
+    EXPECT_TRUE(names_alice(map, 15));
   }
 }
 
-TEST(later_erasures, the_operators_list_mends_an_attempt_that_had_none) {
-  const cluster::cluster_map saved = restored_with_no_list();
-  const cluster::revocation_backup list{restored(saved, std::nullopt).revocations()};
-  EXPECT_TRUE(names_its_member(restored(saved, list, cluster::revocation_backup()), 15));
+TEST(later_erasures, no_earlier_restore_on_a_host_changes_what_the_next_one_finds) {
+  const cluster::cluster_map monday = restored_with_no_list();
+  cluster::cluster_map tuesday = monday;
+  tuesday.set_epoch(40);
+  for (const cluster::cluster_map& tried : {first_backup(), monday, tuesday}) {
+    for (const operators_word& word : {operators_word(), operators_word{.waives = true}, operators()}) {
+      const cluster::revocation_backup drill = list_of(restored(tried, {.word = word}));
+      const cluster::cluster_map without = restored(monday, {.others = drill});
+      EXPECT_FALSE(names_alice(without, 15));
+      EXPECT_FALSE(admits_members(without));
+      for (const host& with : {host{.others = drill, .word = operators()}, host{list_of(monday), drill}}) {
+        EXPECT_TRUE(names_alice(restored(monday, with), 15));
+        EXPECT_TRUE(admits_members(restored(monday, with)));
+      }
+    }
+  }
 }
 
 TEST(later_erasures, a_list_that_began_after_the_backup_brings_back_no_member) {
-  const cluster::cluster_map saved = restored_with_no_list();
-  const cluster::revocation_backup list{restored(saved, std::nullopt).revocations()};
-  EXPECT_FALSE(names_its_member(restored(saved, list), 15));
+  const cluster::cluster_map next = restored_with_no_list();
+  const operators_word begun = operators({.lost_before_epoch = cluster::listless_before_epoch(next)});
+  EXPECT_FALSE(names_alice(restored(first_backup(), {.word = begun}), 10));
+  EXPECT_TRUE(names_alice(restored(next, {.word = begun}), 15));
 }
 
-TEST(later_erasures, the_list_of_an_empty_store_brings_back_no_member) {
-  const cluster::cluster_map saved = restored_with_no_list();
-  EXPECT_TRUE(names_its_member(restored(saved, cluster::revocation_backup()), 15));
-  EXPECT_FALSE(names_its_member(restored(saved, cluster::revocation_backup(), {}, false), 15));
+TEST(later_erasures, a_copy_of_the_operators_list_that_was_left_on_a_host_only_adds_its_entries) {
+  const operators_word left{.list = {{cluster::next_entry({}, {}, 8, true, 5)}}};
+  const cluster::cluster_map map = restored(first_backup(), {.word = left});
+  EXPECT_FALSE(names_alice(map, 10));
+  EXPECT_TRUE(cluster::is_revoked(map, {}, 8));
 }
 
-TEST(later_erasures, the_list_of_an_earlier_drill_brings_back_no_member) {
-  cluster::cluster_map saved;
-  saved.add_nodes()->set_role(cluster::origin);
-  saved.set_epoch(10);
-  const cluster::revocation_backup drill{
-      restored(saved, std::nullopt, cluster::revocation_backup(), false, 1000).revocations()};
-  EXPECT_TRUE(names_its_member(restored(saved, drill, {}, false, 1000), 5)) << "the same restore, repeated";
-  EXPECT_FALSE(names_its_member(restored(saved, drill, {}, false, 2000), 5));
+TEST(later_erasures, the_disk_of_a_node_that_had_left_before_the_backup_brings_back_no_member) {
+  cluster::cluster_map moved = first_backup();
+  moved.mutable_nodes(0)->add_former_addresses("spare:1 ");
+  EXPECT_FALSE(names_alice(restored(moved, {.original = list_of(moved), .address = "spare:1"}), 10));
+  EXPECT_TRUE(names_alice(restored(moved, {.original = list_of(moved), .address = "renamed:1"}), 10));
 }
 
-TEST(later_erasures, the_operators_list_mends_a_restore_of_a_later_backup_that_had_none) {
-  const cluster::cluster_map saved = restored_with_no_list();
-  const cluster::revocation_backup list{restored(saved, std::nullopt, {}, false, 2000).revocations()};
-  EXPECT_TRUE(names_its_member(restored(saved, list, cluster::revocation_backup(), false, 1000), 15));
+TEST(later_erasures, a_store_that_waited_for_a_list_cannot_vouch_for_itself) {
+  const cluster::cluster_map waiting = restored(first_backup(), {});
+  EXPECT_FALSE(admits_members(restored(waiting, {.original = list_of(waiting)})));
+  EXPECT_TRUE(names_alice(restored(waiting, {.word = operators()}), 10));
 }
 
-TEST(later_erasures, known_issue_the_list_of_a_drill_with_a_later_backup_passes_for_whole) {
-  const cluster::cluster_map saved = restored_with_no_list();
-  const cluster::revocation_backup drill{
-      restored(saved, std::nullopt, cluster::revocation_backup(), false, 2000).revocations()};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(names_its_member(restored(saved, drill, {}, false, 1000), 15)), "");
+TEST(later_erasures, a_member_whom_a_full_list_of_an_old_release_let_back_in_and_forgot_stays_in) {
+  const auto full = [](member_id first) {
+    cluster::cluster_map map = first_backup();
+    for (member_id member = first; member < first + 5000; ++member) {
+      map.mutable_revocations()->MergeFrom(
+          cluster::next_entry({}, {}, member, true, static_cast<millis>(member)));
+    }
+    return map;
+  };
+  const cluster::cluster_map map = restored(full(10), {.original = list_of(full(11))});
+  EXPECT_FALSE(cluster::is_revoked(map, {}, 10));
+  EXPECT_TRUE(cluster::is_revoked(map, {}, 11));
+  EXPECT_TRUE(cluster::is_revoked(map, {}, 5010));
+  EXPECT_TRUE(cluster::is_revoked(restored(full(10), {.original = list_of(full(9))}), {}, 5009))
+      << "an earlier list has never heard of that member";
+  EXPECT_TRUE(cluster::is_revoked(restored(full(10), {.others = list_of(full(11))}), {}, 10))
+      << "nor need another store's have";
+}
+
+TEST(later_erasures, known_issue_one_that_an_earlier_release_made_is_in_no_list) {
+  const cluster::revocation_backup after_erasing_alice = list_of(first_backup());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(names_alice(restored(first_backup(), {after_erasing_alice}), 10)), "");
 }
 
 TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessions) {

@@ -1,7 +1,6 @@
 #include "cluster/revocations.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -114,18 +113,6 @@ TEST(Revocations, SessionsBeyondAFullListAreListedToo) {
   live.make_page();
   EXPECT_TRUE(cluster::is_revoked(live.view, revocation_of(1, {0, 1, 7})));
   EXPECT_FALSE(cluster::is_revoked(live.view, revocation_of(1, {0, 1, 8})));
-}
-
-TEST(Revocations, known_issue_a_restore_undoes_the_changes_that_no_list_has) {
-  store live;
-  live.change({7}, true);
-  const cluster_map backup = live.view.map();
-  live.change({7}, false);
-  live.change({8}, true);
-  store restored({}, backup);
-  restored.put_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(restored.refuses(7)), "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(restored.refuses(8)), "");
 }
 
 TEST(Revocations, AFullMapTakesNoMoreMembersButCanChangeThoseThatItHas) {
@@ -313,6 +300,31 @@ TEST_F(RestoredMap, AwaitsANodeUntilItsPagesHaveBeenFetched) {
   saved.hear(3, {}, named);
   run_for(500);
   EXPECT_THAT(map.awaited_revocations(), ::testing::IsEmpty());
+}
+
+TEST_F(RestoredMap, AdmitsNobodyUntilAllOfAWholeListIsInIt) {
+  cluster_map later;
+  for (member_id member = 1; member <= 500; ++member) {
+    set_revoked(later, member, true, 0, 1000);
+  }
+  saved.hear(1, {});
+  saved.hear(2, {});
+  saved.hear(3, later.revocations(), {}, list_whole);
+  run_for(60'000);
+  EXPECT_EQ(map.doubted_before_epoch(), 2);
+  saved.hear(3, {}, {}, list_whole);
+  EXPECT_TRUE(saved.restore_into(map, now_ms));
+  EXPECT_EQ(listless_before_epoch(map), 0);
+}
+
+TEST_F(RestoredMap, TakesAWaiverOnlyOnceNoNodeCanBringAWholeList) {
+  saved.hear(1, {}, {}, list_waived);
+  saved.hear(2, {});
+  run_for(1000);
+  EXPECT_EQ(map.doubted_before_epoch(), 2);
+  saved.hear(3, {}, {}, list_whole);
+  run_for(500);
+  EXPECT_EQ(listless_before_epoch(map), 0);
 }
 
 TEST_F(RestoredMap, GivesUpOnANodeOnlyAfterItHasKeptMembersOutFor20Seconds) {

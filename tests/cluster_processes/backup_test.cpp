@@ -26,6 +26,9 @@ class backups : public ::testing::Test {
   [[nodiscard]] outcome restore(const std::string& attempt = "1") const {
     return run_program({"restore", "--settings", cluster.file().settings_file, "--attempt", attempt, folder});
   }
+  [[nodiscard]] outcome restore_with_no_list() const {
+    return run_program({"restore", "--settings", cluster.file().settings_file, "--no-revocations", folder});
+  }
   void stop_every_node() {
     for (const ctl::node_record& node : std::vector(cluster.file().nodes)) {
       cluster.kill(node.name);
@@ -90,7 +93,7 @@ class backups : public ::testing::Test {
     if (attempt != "1") {
       EXPECT_THAT(restore().output, HasSubstr("add --attempt 2"));
     }
-    const outcome restored = restore(attempt);
+    const outcome restored = disks_are_lost ? restore_with_no_list() : restore(attempt);
     ASSERT_EQ(restored.status, 0) << restored.output;
     start_every_node();
   }
@@ -287,6 +290,20 @@ TEST_F(later_revocations, outlive_every_disk_in_the_operators_folder_and_an_eras
   EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
 }
 
+TEST_F(later_revocations, that_no_list_has_keep_every_member_out_though_a_drill_had_one) {
+  wipe_disks();
+  ASSERT_EQ(restore().status, 0);
+  start_every_node();
+  stop_every_node();
+  std::filesystem::remove(operators_list);
+  EXPECT_THAT(restore("2").output, HasSubstr("no member can join"));
+  start_every_node();
+  EXPECT_TRUE(eventually([&] {
+    return cluster.operate("origin0", "/v1/status").body.find("no member can join") != std::string::npos;
+  }));
+  EXPECT_EQ(join_once("bob"), 503);
+}
+
 TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
   wipe_disks(survivor);
   for (const ctl::node_record& node : cluster.file().nodes) {
@@ -334,7 +351,7 @@ TEST_F(later_revocations, by_the_thousand_outlive_a_restore_on_one_edges_disk_an
   ASSERT_TRUE(eventually([&] { return back_up().status == 0; }));
   stop_every_node();
   wipe_disks();
-  ASSERT_EQ(restore().status, 0);
+  ASSERT_EQ(restore_with_no_list().status, 0);
   expect_all_in_force();
 }
 
@@ -443,7 +460,8 @@ TEST_F(backups, one_host_restores_a_cluster_whose_origins_have_new_host_names) {
   ASSERT_EQ(back_up().status, 0);
   stop_every_node();
   const scratch_folder elsewhere;
-  const outcome restored = run_program({"restore", "--settings", move_origins(elsewhere.path()), folder});
+  const outcome restored =
+      run_program({"restore", "--settings", move_origins(elsewhere.path()), "--no-revocations", folder});
   ASSERT_EQ(restored.status, 0) << restored.output;
   expect_old_video_in(elsewhere.path());
 }
@@ -455,7 +473,7 @@ TEST_F(backups, several_hosts_do_so_once_they_have_new_keys) {
   const scratch_folder elsewhere;
   const std::string settings = move_origins(elsewhere.path());
   const auto restore_host = [&](const cluster::node_section& node) {
-    return run_program({"restore", "--settings", settings, "--host", node.host, folder});
+    return run_program({"restore", "--settings", settings, "--host", node.host, "--no-revocations", folder});
   };
   const std::vector<cluster::node_section> nodes = cluster::read_settings_file(settings).nodes;
   EXPECT_THAT(restore_host(nodes.back()).output, HasSubstr("Run 'touchline keys'"));

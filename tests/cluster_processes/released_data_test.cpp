@@ -161,8 +161,8 @@ TEST_P(released_format_2, also_keeps_sponsors_members_and_revocations) {
 TEST_P(released_format_2, its_backup_can_be_restored) {
   unpack(GetParam());
   std::filesystem::remove_all(folder.path() / "data");
-  const outcome restored =
-      run_program({"restore", "--settings", folder.path() / "touchline.toml", folder.path() / "backup"});
+  const outcome restored = run_program({"restore", "--settings", folder.path() / "touchline.toml",
+                                        "--no-revocations", folder.path() / "backup"});
   ASSERT_EQ(restored.status, 0) << restored.output;
   reopen();
   expect_impressions();
