@@ -46,6 +46,11 @@ pod fitting_pod(const model::advertising& all, const model::ad_break& pause, con
 ad_window window_of(const model::advertising& all, const model::ad_break& pause, const pod& ads,
                     segment_number segment);
 
+/// The ad that the window begins with ends in it.
+inline bool ends_ad(const model::advertising& all, const ad_window& window) {
+  return window.first_slot + all.slots_per_segment() >= all.creatives(window.creatives.front()).slots();
+}
+
 /// The first segment to begin with the ad that this one's window begins with.
 inline segment_number first_segment_of(const model::advertising& all, const ad_window& window,
                                        segment_number segment) {

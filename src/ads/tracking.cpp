@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ads/pod.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::ads {
@@ -25,10 +26,9 @@ std::size_t segment_with(const model::advertising& all, creative_id creative, st
 std::optional<std::uint16_t> counter_of(const model::advertising& all, const ad_window& window) {
   const creative_id creative = window.creatives.front();
   const std::size_t segments = segments_of(all, creative);
-  const bool is_last = window.first_slot + all.slots_per_segment() >= all.creatives(creative).slots();
   for (std::size_t event = 0; event < tracking_events.size(); ++event) {
     const std::size_t place = segment_with(all, creative, event);
-    if (place == segments - 1 ? is_last : place == window.first_slot / all.slots_per_segment()) {
+    if (place == segments - 1 ? ends_ad(all, window) : place == window.first_slot / all.slots_per_segment()) {
       return first_counter + (creative * tracking_events.size()) + event;
     }
   }

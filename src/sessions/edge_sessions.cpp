@@ -89,11 +89,9 @@ class edge_sessions_impl final : public edge_sessions {
   void on_sharing(std::function<void(lease_id, sharing)> handler) override {
     leases_.on_sharing(std::move(handler));
   }
-  void note_missed_ad(lease_id lease, segment_number first, bool at_once) override {
-    leases_.note_missed_ad(lease, first, at_once);
-  }
-  [[nodiscard]] std::optional<segment_number> missed_ad(lease_id lease) const override {
-    return leases_.missed_ad(lease);
+  void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
+                      std::function<void()> on_answer) override {
+    leases_.share_pictures(lease, std::move(sent), std::move(on_answer));
   }
   void note_fetch(lease_id lease) override { leases_.note_fetch(lease); }
   void note_waiting(lease_id lease) override { leases_.note_waiting(lease); }
@@ -137,9 +135,6 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void read(const session_claims& session, preferences_callback done) override {
     client_.read(session, std::move(done));
-  }
-  void is_only_served_here(const session_claims& session, std::function<void(bool)> done) override {
-    client_.is_only_served_by(context_.view.self(), session, std::move(done));
   }
   void record(const session_claims& session, std::vector<impression> seen, receipts_callback done) override {
     posted_.record(session, std::move(seen), std::move(done));

@@ -122,6 +122,8 @@ struct admission_result {
   segment_ranges claimed;         // as in session_claims
 };
 
+class pictures_sent;
+
 constexpr millis lease_ms = 3000;
 
 /// A session that this machine serves. Small numbers, reused after detach().
@@ -154,10 +156,10 @@ class session_store {
   virtual void note_draw(lease_id lease, segment_number number, std::uint32_t copies) = 0;
   /// Runs whenever a replica says so of a session that is served here, which it does in every round.
   virtual void on_sharing(std::function<void(lease_id, sharing)> handler) = 0;
-  /// The viewer has not played all of the ad that begins at that segment. The replicas tell its next edge.
-  virtual void note_missed_ad(lease_id /*lease*/, segment_number /*first*/, bool /*at_once*/) {}
-  /// The latest such ad, by any edge's word.
-  [[nodiscard]] virtual std::optional<segment_number> missed_ad(lease_id /*lease*/) const { return {}; }
+  /// Asks for a round at once. That and all later ones keep `sent` in step with the session's other edges.
+  /// `on_answer`, if there is one, runs when a read quorum has answered, which may be never.
+  virtual void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
+                              std::function<void()> on_answer) = 0;
   /// The viewer is still waiting for a late segment, so it is idle for no longer than one that watches.
   virtual void note_waiting(lease_id lease) = 0;
   /// `hung_up` says whether the viewer has closed its newest request unanswered, which counts as leaving.
@@ -195,9 +197,6 @@ class session_store {
   /// If the viewer is served here, its very next segment shows a confirmed change.
   virtual void change(const session_claims& session, change_request request, preferences_callback done) = 0;
   virtual void read(const session_claims& session, preferences_callback done) = 0;
-  /// True if no other machine has had a lease for it in the last few seconds. False if that is not known
-  /// within 400 ms.
-  virtual void is_only_served_here(const session_claims& session, std::function<void(bool)> done) = 0;
   virtual void record(const session_claims& session, std::vector<impression> seen,
                       receipts_callback done) = 0;
   /// A segment is about to be sent, and may reach the player before this machine hears of that. While the

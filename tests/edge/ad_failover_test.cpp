@@ -93,6 +93,8 @@ class match_with_ads {
     announce();
   }
 
+  void shorten_house_ad(int segments) { all_.mutable_creatives(2)->set_slots(2 * segments); }
+
   void replace_creative(const std::string& name, const std::string& page_hash = "page") {
     const creative_id old = ads::find_creative(all_, name).value();
     all_.mutable_creatives()->Add(model::creative(all_.creatives(old)));
@@ -102,7 +104,7 @@ class match_with_ads {
   }
 
   /// As an edge of 0.6.0 left it with every replica: under a date, and with its beacons in it.
-  void store_old_decision(creative_id creative, const std::string& beacon) {
+  void store_old_decision(creative_id creative, const std::string& beacon, std::uint32_t break_number = 1) {
     ads::decided_ads listed;
     listed.add_ads()->set_creative(creative);
     listed.mutable_ads(0)->add_beacons()->set_url(beacon);
@@ -114,7 +116,8 @@ class match_with_ads {
     *request.mutable_entry() = cluster.edges[0].view.map().shards(static_cast<int>(session.shard));
     *request.mutable_merge() = sessions::batch_of(
         simulated_cluster::match, session,
-        {.control = sessions::control_ref({.ads = {now_ms, 1, now_ms, listed.SerializeAsString()}})});
+        {.control =
+             sessions::control_ref({.ads = {now_ms, break_number, now_ms, listed.SerializeAsString()}})});
     for (const node_id replica : request.entry().replicas()) {
       cluster.edges[0].host.send_message(replica, rpc::channel::sessions, sent);
     }
@@ -141,11 +144,11 @@ class match_with_ads {
   }
 
   /// Of the next segment, at the first edge.
-  simulated_connection::answer get_track(track_id track, country_code country = {}) {
+  simulated_connection::answer get_track(track_id track, country_code country = {}, bool head_only = false) {
     simulated_edge& at = cluster.edges[0];
     simulated_connection& line = connections_.emplace_back();
     const session_claims session = this->session();
-    at.core.segments().get({{.query = "hops=2"},
+    at.core.segments().get({{.head_only = head_only, .query = "hops=2"},
                             line.open(at, at.host.now_ms()),
                             session,
                             at.feed.match(session.match),
@@ -475,6 +478,18 @@ TEST(ad_failover, a_decision_that_the_last_release_stored_keeps_its_ad_and_beaco
   EXPECT_EQ(match.answers, 0);
 }
 
+TEST(ad_failover, a_viewer_who_goes_back_leaves_the_last_releases_decision_for_the_next_break_alone) {
+  match_with_ads match(1);
+  match.store_old_decision(0, "http://ads/first");
+  match.begin_break();
+  const segment_number first = match.next;
+  match.cluster.world.run_for((ad_segments + 1) * segment_period_ms);
+  match.store_old_decision(1, "http://ads/second", 2);
+  EXPECT_THAT(match.get(1, first, "").viewer_box, Not(HasSubstr("receipt"))) << "its pod is forgotten";
+  match.begin_break();
+  EXPECT_EQ(watch_break(match, 2), "b");
+}
+
 /// False if it had none.
 bool drop_promises(sessions::wire::envelope& sent) {
   bool dropped = false;
@@ -587,18 +602,21 @@ TEST(ad_failover, a_short_skip_or_one_after_a_pause_earns_nothing_unless_another
         roams ? static_cast<void>(match.watch(1)) : static_cast<void>(++match.next);
       }
       match.cluster.world.run_until([&] { return match.cluster.published() > match.next; }, 20'000);
+      for (; match.next < first + 3; ++match.next) {  // these may have overtaken the others
+        match.get(0, match.next, "");
+      }
       EXPECT_EQ(receipts_in_tail(match, 0, first) > 0, roams) << skipped;
     }
   }
 }
 
-TEST(ad_failover, known_issue_a_jump_into_an_ad_at_a_new_edge_earns_its_tail) {
+TEST(ad_failover, a_jump_into_an_ad_at_a_new_edge_earns_nothing) {
   match_with_ads match(1);
   match.settle_at(1);
   match.begin_break();
   const segment_number first = std::exchange(match.next, match.next + 5);
   match.cluster.world.run_for(6 * segment_period_ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receipts_in_tail(match, 0, first), 0), "");
+  EXPECT_EQ(receipts_in_tail(match, 0, first), 0);
 }
 
 TEST(ad_failover, known_issue_a_change_of_edge_can_part_a_segments_sound_and_picture) {
@@ -763,10 +781,121 @@ TEST_F(past_break, a_request_that_overtakes_the_ads_first_earns) {
   EXPECT_THAT(ahead.last.value().viewer_box, HasSubstr("receipt"));
 }
 
-TEST_F(past_break, known_issue_it_does_not_if_the_first_is_asked_for_only_after_its_answer) {
-  const bool earns = play(0, {-1, 2});
+TEST_F(past_break, it_does_even_if_the_first_is_asked_for_only_after_its_answer) {
+  EXPECT_TRUE(play(0, {-1, 2}));
   EXPECT_TRUE(play(0, {0, 1, 3, 4}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(earns), "");
+}
+
+TEST_F(past_break, known_issue_so_does_a_skip_of_one_or_two_segments_onto_an_event) {
+  const bool earns = play(0, {-1, 2});
+  EXPECT_FALSE(play(0, {3, 4}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earns), "");
+}
+
+TEST_F(past_break, a_pause_of_any_length_after_a_change_of_edge_loses_nothing) {
+  play(0, {-1, 0});
+  play(1, {1});
+  match.cluster.world.run_for(16'000);
+  EXPECT_TRUE(play(0, {2}));
+  match.cluster.world.run_for(60'000);  // it loses its place
+  EXPECT_TRUE(play(0, {3, 4}));
+  EXPECT_FALSE(play(0, {7}));
+}
+
+TEST_F(past_break, a_buffer_that_is_filled_at_several_edges_earns) {
+  play(0, {-1, 0});
+  play(1, {1, 2, 3, 4, 5});
+  EXPECT_TRUE(play(0, {6}));
+  match.cluster.silence(0);
+  EXPECT_TRUE(play(2, {7}));
+}
+
+TEST_F(past_break, what_a_dead_edge_might_have_sent_counts_only_up_to_where_the_viewer_went_on) {
+  play(0, {-1, 0});
+  match.cluster.silence(0);
+  match.cluster.world.run_for(5000);
+  EXPECT_TRUE(play(1, {1, 2}));
+  EXPECT_FALSE(play(1, {7}));
+}
+
+TEST(ad_failover, the_end_of_a_short_ad_earns_only_if_its_start_is_asked_for_too) {
+  for (const bool asks_for_start : {false, true}) {
+    match_with_ads match(1);
+    match.shorten_house_ad(2);
+    match.put_plan(R"({"ads":[{"creative":"house"}]})");
+    match.settle_at(0);
+    match.begin_break();
+    match.cluster.world.run_for(3 * segment_period_ms);
+    ++match.next;
+    const simulated_connection& end = match.hedge(0);
+    match.cluster.world.run_for(100);
+    --match.next;
+    if (asks_for_start) {
+      match.hedge(0);
+    }
+    match.cluster.world.run_for(1000);
+    ASSERT_THAT(end.last.value().viewer_box, HasSubstr("house"));
+    EXPECT_EQ(end.last->viewer_box.find("receipt") != std::string::npos, asks_for_start);
+  }
+}
+
+TEST_F(past_break, a_head_request_is_no_segment) {
+  play(0, {-1, 0});
+  for (segment_number into = 1; into < 7; ++into) {
+    match.next = first + into;
+    ASSERT_EQ(match.get_track(0, {}, true).status, 200);
+  }
+  EXPECT_FALSE(play(0, {7}));
+}
+
+TEST_F(past_break, known_issue_a_short_skip_to_another_edge_looks_like_a_failover) {
+  play(0, {-1, 0});
+  const bool earns = play(1, {7});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earns), "");
+}
+
+TEST(ad_failover, a_segment_that_had_not_come_when_it_was_asked_for_has_not_been_had) {
+  match_with_ads match(1);
+  match.settle_at(0);
+  match.begin_break();
+  const segment_number first = match.next;
+  match.watch(0);
+  for (; match.next < first + 4; ++match.next) {
+    ASSERT_EQ(match.get(0, match.next, "wait=0").status, 204);
+  }
+  EXPECT_EQ(receipts_in_tail(match, 0, first), 0);
+}
+
+/// It hurries, pauses, goes back and changes edge at random, and up to two of its edges die.
+TEST(ad_failover, an_ad_that_is_fetched_whole_earns_every_event) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    std::mt19937_64 random(seed);
+    match_with_ads match(seed);
+    match.put_plan(R"({"ads":[{"creative":"house"}]})");
+    match.begin_break();
+    const segment_number first = match.next;
+    match.cluster.world.run_for((ad_segments + 1) * segment_period_ms);
+    std::vector<node_id> alive{0, 1, 2, 3, 4, 5};
+    node_id at = 0;
+    std::set<segment_number> earned;
+    for (segment_number into = 0; into < ad_segments; ++into) {
+      if (random() % 8 == 0) {
+        match.get(at, first + (random() % (into + 1)), "");
+      }
+      if (match.get(at, first + into, "").viewer_box.find("receipt") != std::string::npos) {
+        earned.insert(into);
+      }
+      if (alive.size() > edge_count - 2 && random() % 6 == 0) {
+        match.cluster.silence(at);
+        std::erase(alive, at);
+      }
+      if (std::ranges::count(alive, at) == 0 || random() % 3 == 0) {
+        at = alive[random() % alive.size()];
+      }
+      match.cluster.world.run_for(std::array{0, 0, 0, 200, 2000, 12'000}.at(random() % 6));
+    }
+    EXPECT_THAT(earned, ElementsAre(0, 2, 4, 6, 7)) << seed;
+  }
 }
 
 TEST_F(past_break, a_skip_from_an_ads_start_to_its_end_is_no_completion) {
@@ -784,13 +913,6 @@ TEST_F(past_break, the_edge_of_the_join_pays_for_an_ad_that_was_begun_at_another
     play((at + 1) % edge_count, {-1, 0, 1, 2});
     EXPECT_TRUE(play(at, {3, 4, 5, 6, 7})) << at;
   }
-}
-
-TEST(ads_begun, known_issue_a_buffer_that_is_filled_at_another_edge_looks_like_a_seek) {
-  edge::ads_begun viewer;
-  viewer.note_request(0, 0, 1000, segment_period_ms);
-  viewer.note_request(5, 0, 2000, segment_period_ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(viewer.has_had(0, 5, true)), "");
 }
 
 TEST(ad_subtitles, a_new_edge_first_reads_the_ad_servers_choice) {
@@ -811,10 +933,14 @@ TEST(ad_subtitles, a_new_edge_first_reads_the_ad_servers_choice) {
 }
 
 TEST(ad_failover, a_skip_of_ten_seconds_is_a_seek) {
-  edge::ads_begun viewer;
-  viewer.note_request(3, std::nullopt, 0, segment_period_ms);
-  viewer.note_request(8, 5, segment_period_ms, segment_period_ms);
-  EXPECT_FALSE(viewer.has_had(5, 8, true));
+  match_with_ads match(1);
+  match.settle_at(0);
+  match.begin_break();
+  const segment_number first = std::exchange(match.next, match.next + 3);
+  match.cluster.world.run_for(4 * segment_period_ms);
+  match.get(0, first - 2, "");
+  match.cluster.world.run_for(segment_period_ms);
+  EXPECT_EQ(receipts_in_tail(match, 0, first), 0);
 }
 
 TEST(ad_failover, a_joiner_who_starts_behind_and_begins_an_ad_earns_it_through_a_failover) {

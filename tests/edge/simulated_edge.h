@@ -56,7 +56,12 @@ class fake_session_store final : public sessions::session_store {
     return leases_.size() - 1;
   }
   void detach(sessions::lease_id) override {}
-  void is_only_served_here(const session_claims&, std::function<void(bool)> done) override { done(false); }
+  void share_pictures(sessions::lease_id, std::shared_ptr<sessions::pictures_sent>,
+                      std::function<void()> on_answer) override {
+    if (on_answer && replicas_answer) {
+      clock_.after(0, std::move(on_answer));
+    }
+  }
   void note_draw(sessions::lease_id, segment_number, std::uint32_t) override {}
   void on_sharing(std::function<void(sessions::lease_id, sessions::sharing)>) override {}
   void note_fetch(sessions::lease_id) override {}

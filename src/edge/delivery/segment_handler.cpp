@@ -5,6 +5,7 @@
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
+#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
 namespace {
@@ -67,7 +68,6 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   decisions_.note(request, *viewer, static_cast<segment_number>(number));
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     playback_.requested(request, *viewer);
-    follow_play(request, *viewer, static_cast<segment_number>(number));
   }
   // Parts are not cached, nor is old video.
   query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)
@@ -127,6 +127,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
           request.match.info.choices().has_protection() && quirks_of(request.http).decrypts_every_slice,
       .rewound = is_rewound(request.match, number),
       .hops = query.hops,
+      .head_only = request.http.head_only,
       .country = request.country,
       .stream = query.stream
                     ? std::make_shared<segment_stream>(edge_.clock, as_owner, arrived_ms + query.wait_ms)
@@ -157,6 +158,7 @@ void segment_handler::park(segment_request request) {
   beside_burst_ += request.beside_burst ? 1 : 0;
   const millis wait_ends_ms = request.wait_ends_ms;
   viewer.newest_request = held_.park(std::move(request), wait_ends_ms);
+  follow_play(viewer.newest_request);
   advance(viewer.newest_request);
 }
 
@@ -265,6 +267,9 @@ void segment_handler::refuse_cut_off(id which) {
 void segment_handler::finish(id which) {
   segment_request request = held_.release(which);
   beside_burst_ -= request.beside_burst ? 1 : 0;
+  if (request.followed) {
+    request.viewer->pictures->request_ended(request.number);
+  }
   if (request.early) {
     early_.remove({request.match->info.id(), request.number, request.part});
   }

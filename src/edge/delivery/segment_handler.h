@@ -116,11 +116,11 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool awaits_ads(const segment_request& request) const;
   /// If it does.
   void ask_for_ads(const segment_request& request, std::function<void()> done);
-  /// For each request for a picture.
-  void follow_play(const session_request& request, viewer_slot& viewer, segment_number number);
-  /// By the word of any edge.
-  [[nodiscard]] bool has_missed(const segment_request& request, const ad_window& due) const;
-  [[nodiscard]] bool played_from_start(const segment_request& request, const ad_window& due) const;
+  /// For each request that has just been parked. It may have to wait for a round.
+  void follow_play(id which);
+  [[nodiscard]] bool needs_past(const segment_request& request, const model::ad_break& pause,
+                                bool jumps) const;
+  void settle_past(id which, segment_request::past_check outcome);
   void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.
   [[nodiscard]] bool follows_earlier_parts(const segment_request& request,
@@ -146,8 +146,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   lifted_rules lifted_rules_;
   render::render_cache cache_;
   ad_decisions decisions_{edge_};
-  /// The viewers who may have skipped in a break, with what waits for their replicas to say.
-  absl::flat_hash_map<session_id, std::vector<std::function<void()>>> skips_in_doubt_;
   segment_sender sender_;
   delivery_queue queue_;
   spare_queue spare_;

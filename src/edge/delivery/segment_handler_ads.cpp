@@ -1,16 +1,22 @@
 // Which ads, if any, take the place of the match in one response.
 #include "ads/breaks.h"
 #include "ads/pod.h"
+#include "ads/tracking.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/routes/join_handler.h"
+#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
 namespace {
 
-/// How long a request that may have overtaken others waits for them.
+using past_check = segment_request::past_check;
+
+/// A player can have requests for this many segments on their way, and they can come in any order.
+constexpr segment_number side_by_side = 3;
+/// How long the end of a short ad waits for a request for its start.
 constexpr millis overtaking_ms = 300;
-/// In place of a missed ad, it withdraws the last.
-constexpr segment_number no_ad = ~segment_number{0};
+/// After that, video goes on without the replicas' word.
+constexpr millis max_past_wait_ms = 400;
 
 /// Null unless the segment is in a break, and the session gets ads. It lasts until the feed next changes.
 const model::ad_break* break_of(const session_claims& session, const feed::match& match,
@@ -66,56 +72,128 @@ bool takes_ads(const segment_request& request, const ad_window& due) {
       .value_or(!at_cdn && (next_ad_begins || !missed_start(request, due)));
 }
 
-}  // namespace
-
-void segment_handler::follow_play(const session_request& request, viewer_slot& viewer,
-                                  segment_number number) {
-  const model::ad_break* pause =
-      request.match.info.choices().advertising().has_latest_break()
-          ? break_of(request.session, request.match, number, request.match.find_or_open(number).get())
-          : nullptr;
-  const std::optional<segment_range> passed = viewer.begun.note_request(
-      number, pause != nullptr ? std::optional(pause->first_segment()) : std::nullopt, edge_.clock.now_ms(),
-      request.match.newest_seal().duration_ms());
-  const session_id session = request.session.session;
-  if (!passed || viewer.quorum_lost) {
-    return;
-  }
-  skips_in_doubt_.try_emplace(session);
-  const auto settle = [this, session] {
-    if (const auto waiting = skips_in_doubt_.extract(session)) {
-      for (const auto& go_on : waiting.mapped()) {
-        go_on();
+/// From `first` on, the earliest segment before this one that its viewer has not had. A gap in the track
+/// cannot be had.
+std::optional<segment_number> first_lacking(const segment_request& request, segment_number first) {
+  for (; first < request.number; ++first) {
+    if (!request.viewer->pictures->has_had(first)) {
+      if (const auto held = request.match->find(first);
+          !held || !model::is_gap(held->sealed, request.track)) {
+        return first;
       }
     }
-  };
-  edge_.sessions.is_only_served_here(request.session, [=, this](bool only_here) {
-    viewer_slot* still = only_here ? edge_.viewers.find(session) : nullptr;
-    if (still != nullptr) {
-      still->begun.note_skip(*passed);
-    }
-    const bool may_have_overtaken = still != nullptr && number - passed->first < ads_begun::reordering &&
-                                    !still->begun.has_had(passed->first, number, false);
-    edge_.clock.after(may_have_overtaken ? overtaking_ms : 0, settle);
-  });
+  }
+  return std::nullopt;
 }
 
-bool segment_handler::has_missed(const segment_request& request, const ad_window& due) const {
-  const std::optional<segment_number> missed = edge_.sessions.missed_ad(request.viewer->lease);
-  return missed >= first_of_ad(request, due) && missed <= request.number;
-}
-
-bool segment_handler::played_from_start(const segment_request& request, const ad_window& due) const {
+/// From `first` on, the earliest segment that the viewer can have played on its way to this one. A session
+/// starts only a little before its join, unless it has gone back.
+segment_number first_since_join(const segment_request& request, segment_number first) {
   const session_claims& session = request.viewer->place.session;
+  const segment_number start = session.joined != 0
+                                   ? session.joined - std::min(session.joined, max_receipts_before_join)
+                                   : session.first_receipt;
+  return start <= request.number ? std::max(first, start) : first;
+}
+
+/// The requests for the segments from `lacking` on may yet come.
+bool may_have_overtaken(const segment_request& request, segment_number lacking) {
+  return request.number - lacking < side_by_side && request.viewer->pictures->was_sent_here(lacking - 1);
+}
+
+/// It is the end of an ad whose start the viewer has not had.
+bool completes_unbegun_ad(const segment_request& request, const ad_window& due) {
+  const model::advertising& all = request.match->info.choices().advertising();
   const segment_number first = first_of_ad(request, due);
-  const segment_number joined = session.joined != 0 || session.first_receipt == 0
-                                    ? session.joined
-                                    : session.first_receipt + max_receipts_before_join;
-  const bool ran_at_join =
-      first + max_receipts_before_join < joined && joined <= request.number + max_receipts_before_join;
-  return !missed_start(request, due) &&
-         !request.viewer->ads.had_any(ads_sent::content::slate, first, request.number) &&
-         request.viewer->begun.has_had(first, request.number, !ran_at_join && !has_missed(request, due));
+  return due && ads::ends_ad(all, due) && first_lacking(request, first) == first;
+}
+
+/// Where that cannot be known, the viewer has the benefit of the doubt.
+bool played_from_start(const segment_request& request, const ad_window& due) {
+  const viewer_slot& viewer = *request.viewer;
+  const segment_number first = first_of_ad(request, due);
+  if (!request.followed || missed_start(request, due) ||
+      viewer.ads.had_any(ads_sent::content::slate, first, request.number)) {
+    return false;
+  }
+  const std::optional<segment_number> lacking = first_lacking(request, first);
+  if (!lacking) {
+    return true;
+  }
+  return !viewer.pictures->has_missed(*lacking) &&
+         ((may_have_overtaken(request, *lacking) && !completes_unbegun_ad(request, due)) ||
+          (request.past == past_check::unanswered && first_since_join(request, first) == first));
+}
+
+}  // namespace
+
+void segment_handler::follow_play(id which) {
+  segment_request& request = *held_.find(which);
+  viewer_slot& viewer = *request.viewer;
+  request.past = past_check::settled;
+  request.followed = !request.match->info.choices().advertising().creatives().empty() && !request.head_only &&
+                     !request.is_audio() && track_carries_ads(request);
+  if (!request.followed) {
+    return;
+  }
+  const model::ad_break* pause = break_of(request);
+  if (!viewer.pictures) {
+    viewer.pictures = std::make_shared<sessions::pictures_sent>(edge_.clock.now_ms());
+    viewer.knows_past |= pause == nullptr;
+    edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
+  }
+  const bool jumps = !viewer.pictures->goes_on_at(request.number);
+  const bool is_claimed = viewer.pictures->is_claimed_here(request.number);
+  viewer.pictures->request_began(request.number);
+  if (viewer.quorum_lost) {
+    request.past = past_check::unanswered;
+  } else if (pause != nullptr && (!is_claimed || needs_past(request, *pause, jumps))) {
+    request.past = past_check::awaited;
+    const ad_window due = ads_due(request, *pause).value_or(ad_window{});
+    const bool waits_for_start =
+        completes_unbegun_ad(request, due) && may_have_overtaken(request, first_of_ad(request, due));
+    const millis until_ms = edge_.clock.now_ms() + (waits_for_start ? overtaking_ms : 0);
+    edge_.sessions.share_pictures(viewer.lease, viewer.pictures, [this, which, until_ms] {
+      edge_.clock.after(std::max<millis>(until_ms - edge_.clock.now_ms(), 0),
+                        [this, which] { settle_past(which, past_check::settled); });
+    });
+    edge_.clock.after(max_past_wait_ms, [this, which] { settle_past(which, past_check::unanswered); });
+  } else if (!is_claimed) {
+    edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
+  }
+}
+
+/// Another edge may have sent what is lacking. If not, the next must not take this one's claim for it.
+bool segment_handler::needs_past(const segment_request& request, const model::ad_break& pause,
+                                 bool jumps) const {
+  const std::optional<ad_window> due = ads_due(request, pause);
+  const std::optional<segment_number> lacking =
+      first_lacking(request, due ? first_of_ad(request, *due) : pause.first_segment());
+  const bool may_count =
+      !due || (*due && ads::counter_of(request.match->info.choices().advertising(), *due).has_value());
+  return lacking &&
+         (jumps || (may_count && shows_ads(request.viewer->place.session, *request.match, request.number)));
+}
+
+void segment_handler::settle_past(id which, past_check outcome) {
+  segment_request* request = held_.find(which);
+  if (request == nullptr || request->past == past_check::settled) {
+    return;
+  }
+  request->past = outcome;
+  viewer_slot& viewer = *request->viewer;
+  if (const model::ad_break* pause = break_of(*request); pause != nullptr && outcome == past_check::settled) {
+    // An edge of 0.6.0, which states no features, reports no pictures.
+    const bool is_known = edge_.all_nodes_have(cluster::feature::stated_features) &&
+                          (viewer.knows_past || viewer.pictures->has_history());
+    viewer.knows_past = true;
+    if (!is_known) {
+      viewer.pictures->presume_shown(first_since_join(*request, pause->first_segment()), request->number);
+    }
+  }
+  if (request->now == step::await_lease) {
+    ask_for_lease(which);
+  }
 }
 
 void segment_handler::when_ads_known(const session_claims& session, const feed::match& match,
@@ -178,16 +256,13 @@ bool segment_handler::awaits_ads(const segment_request& request) const {
   const model::ad_break* pause = break_of(request);
   const session_claims& session = request.viewer->place.session;
   return pause != nullptr &&
-         (skips_in_doubt_.contains(session.session) ||
+         (request.past == past_check::awaited ||
           decisions_.is_awaited(session, request.match->info.choices().advertising(), *pause));
 }
 
 void segment_handler::ask_for_ads(const segment_request& request, std::function<void()> done) {
   const model::ad_break* pause = break_of(request);
   const session_claims& session = request.viewer->place.session;
-  if (const auto doubt = skips_in_doubt_.find(session.session); doubt != skips_in_doubt_.end()) {
-    doubt->second.push_back(done);
-  }
   if (pause != nullptr &&
       decisions_.is_awaited(session, request.match->info.choices().advertising(), *pause)) {
     decisions_.await(session, *request.match, *pause, std::move(done));
@@ -204,24 +279,25 @@ bool segment_handler::may_earn(const segment_request& request, const render::del
 }
 
 void segment_handler::note_ads_sent(const segment_request& request, const render::delivery& ready) {
-  const model::ad_break* pause = break_of(request);
-  if (ready.body.empty() || pause == nullptr || !track_carries_ads(request)) {
+  if (request.head_only || !track_carries_ads(request)) {
     return;
   }
   viewer_slot& viewer = *request.viewer;
-  const ads_sent::content without_ad = ready.slate ? ads_sent::content::slate : ads_sent::content::match;
-  viewer.ads.note(request.number, request.is_audio(), ready.ads ? ads_sent::content::ad : without_ad);
-  if (request.is_audio()) {
+  const model::ad_break* pause = break_of(request);
+  if (pause != nullptr) {
+    const ads_sent::content without_ad = ready.slate ? ads_sent::content::slate : ads_sent::content::match;
+    viewer.ads.note(request.number, request.is_audio(), ready.ads ? ads_sent::content::ad : without_ad);
+  }
+  if (!request.followed) {
     return;
   }
-  if (ready.ads && request.may_earn) {
-    if (has_missed(request, ready.ads)) {  // it has gone back to the start
-      edge_.sessions.note_missed_ad(viewer.lease, no_ad, true);
-    }
-  } else if (const std::optional<ad_window> due = ads_due(request, *pause); !due || *due) {
-    // A CDN's viewers all miss each ad together, so they wait for their usual round.
-    edge_.sessions.note_missed_ad(viewer.lease, due ? first_of_ad(request, *due) : request.number,
-                                  !request.by_cdn);
+  const std::optional<ad_window> due = pause != nullptr ? ads_due(request, *pause) : ad_window{};
+  const bool as_due = ready.ads || (due && !*due);
+  viewer.pictures->note_sent(request.number, as_due);
+  // The next edge must not take this one's claim for it. A CDN's viewers all miss each ad together, so they
+  // wait for their usual round.
+  if (!as_due && !request.by_cdn && (!due || !first_lacking(request, first_of_ad(request, *due)))) {
+    edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
 }
 

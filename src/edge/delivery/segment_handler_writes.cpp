@@ -208,6 +208,7 @@ bool segment_handler::write(const delivery_queue::item& next) {
 }
 
 void segment_handler::send(id which, const render::delivery& ready) {
+  using enum segment_sender::result;
   segment_request& request = *held_.find(which);
   request.ads_failed |= ready.ads && ready.body.empty();
   request.may_earn = may_earn(request, ready);
@@ -226,12 +227,14 @@ void segment_handler::send(id which, const render::delivery& ready) {
              cache_.has_no_slate(request.key().source)) {
     refuse_blacked_out(request.reply, request.country);
     finish(which);
-  } else if (right_ads && sender_.send(request, ready)) {
+  } else if (const auto result = right_ads ? sender_.send(request, ready) : no_answer; result != no_answer) {
     if (request.in_turn && was_open) {
       request.viewer->seat.of(request.is_audio())
           .turns.take(*request.match, request.number, request.part, edge_.clock.now_ms());
     }
-    note_ads_sent(request, ready);
+    if (result == sent) {
+      note_ads_sent(request, ready);
+    }
     finish(which);
   } else {
     request.redraws |= needs_redrawing(request, ready);

@@ -114,24 +114,24 @@ segment_sender::segment_sender(const edge_context& edge, load_controller& load, 
       responses_(edge),
       deliveries_(edge.clock, edge.sessions, std::move(on_delivery)) {}
 
-bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
+segment_sender::result segment_sender::send(const segment_request& request, const render::delivery& ready) {
   const viewer_slot& viewer = *request.viewer;
   const auto seal = request.seal();
   if (ready.slate != request.needs_slate()) {
-    return false;
+    return result::no_answer;
   }
   if (refuse_missing(edge_, request, ready, seal.get())) {
-    return true;
+    return result::refused;
   }
   const millis now_ms = edge_.clock.now_ms();
   const auto chosen = edge_.sessions.leased(viewer.lease, now_ms);
   // In every track, only a lease says that the session has not ended.
   if (!chosen && (!viewer.quorum_lost || edge_.sessions.ended(viewer.lease))) {
-    return false;
+    return result::no_answer;
   }
   if (request.is_audio() && request.is_mid_stream()) {
     continue_stream(request, *seal, {.chain = ready.body}, now_ms);
-    return true;
+    return result::sent;
   }
   if (request.is_audio()) {
     http::response response = responses_.audio(viewer);
@@ -142,22 +142,23 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     load_.sound_sent();
     point_to_cdn(response, request, ready, *seal);
     respond(request, *seal, response, now_ms);
-    return true;
+    return result::sent;
   }
   const bool plain = !ready.variant;
   if (chosen && !overlay::in_catalogue(request.match->info.choices(), chosen->choice)) {
     refuse_not_current(request.reply);
-    return true;
+    return result::refused;
   }
   if ((!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) ||
       needs_redrawing(request, ready) ||
       (ready.boxes_only && !(request.by_cdn && edge_.cdn.can_point_to(seal->sealed)))) {
-    return false;
+    return result::no_answer;
   }
-  if (admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
-    send_video(request, ready, *seal, chosen, now_ms);
+  if (!admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
+    return result::refused;
   }
-  return true;
+  send_video(request, ready, *seal, chosen, now_ms);
+  return result::sent;
 }
 
 void segment_sender::send_video(const segment_request& request, const render::delivery& ready,

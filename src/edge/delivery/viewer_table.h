@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "edge/cdn/cdn_state.h"
-#include "edge/delivery/ads_begun.h"
 #include "edge/delivery/ads_sent.h"
 #include "edge/delivery/country_stay.h"
 #include "edge/delivery/parts_sent.h"
@@ -36,8 +35,9 @@ struct viewer_slot {
   sessions::lease_id lease = 0;
   std::uint16_t requests = 0;  // being held; a slot that is released lasts until they are answered
   bool taken = false;
-  bool connected = false;  // until then it is only a reservation
-  bool arriving = false;   // it has just joined, and its first request is expected
+  bool connected = false;   // until then it is only a reservation
+  bool arriving = false;    // it has just joined, and its first request is expected
+  bool knows_past = false;  // it cannot have come here in mid-ad unknown to its replicas
   bool uses_playlist = false;
   bool described = false;             // to the session store
   bool video_elsewhere = false;       // as set_video_elsewhere() left it
@@ -52,7 +52,7 @@ struct viewer_slot {
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
   ads_sent ads;
-  ads_begun begun;
+  std::shared_ptr<sessions::pictures_sent> pictures;  // null until it asks for one in a match with ads
   millis heard_ms = 0;
   millis period_ms = segment_period_ms;  // a player may be silent for this long between segments
   millis lease_wanted_ms = 0;            // 0 unless a segment is waiting for its lease

@@ -62,8 +62,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.horizon = 0;
   taken.floor = never_ended;
   taken.balloted_serial = 0;
-  taken.missed_ad.reset();
-  taken.missed_ad_untold = false;
+  taken.urgent = false;
   taken.shared_until_ms = 0;
   taken.untold = {};
   taken.asked_until_ms = taken.valid_until_ms;
@@ -93,6 +92,8 @@ void lease_table::detach(lease_id lease) {
   freed.in->schedule->remove_session();
   freed.in.reset();
   freed.confirmed.clear();
+  freed.pictures.reset();
+  freed.on_pictures.clear();
   unleased_acks_.erase(lease);
   ++freed.generation;
   free_.push_back(lease);
@@ -114,13 +115,13 @@ void lease_table::note_draw(lease_id lease, segment_number number, std::uint32_t
   }
 }
 
-void lease_table::note_missed_ad(lease_id lease, segment_number first, bool at_once) {
-  if (std::exchange(slots_[lease].missed_ad, first) != first) {
-    slots_[lease].missed_ad_untold = true;
-    if (at_once) {
-      renew_soon(lease);
-    }
+void lease_table::share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
+                                 std::function<void()> on_answer) {
+  slots_[lease].pictures = std::move(sent);
+  if (on_answer) {
+    slots_[lease].on_pictures.push_back(std::move(on_answer));
   }
+  renew_soon(lease);
 }
 
 void lease_table::note_waiting(lease_id lease) {

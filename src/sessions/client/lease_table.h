@@ -28,6 +28,7 @@
 #include "sessions/client/quorum_client.h"
 #include "sessions/client/round_schedule.h"
 #include "sessions/model/idle_time.h"
+#include "sessions/model/pictures_sent.h"
 #include "sessions/model/record.h"
 
 namespace touchline::sessions {
@@ -45,10 +46,7 @@ class lease_table {
   void note_fetch(lease_id lease);
   void note_draw(lease_id lease, segment_number number, std::uint32_t copies);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
-  void note_missed_ad(lease_id lease, segment_number first, bool at_once);
-  [[nodiscard]] std::optional<segment_number> missed_ad(lease_id lease) const {
-    return slots_[lease].missed_ad;
-  }
+  void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent, std::function<void()> on_answer);
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
   /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
@@ -146,9 +144,10 @@ class lease_table {
     segment_number horizon = 0;          // the highest that a round which renewed it has told the replicas
     segment_number floor = never_ended;  // likewise, the lowest
     std::uint32_t balloted_serial = 0;
-    std::optional<segment_number> missed_ad;
-    millis shared_until_ms = 0;  // as a replica has said
-    bool missed_ad_untold = false;
+    std::shared_ptr<pictures_sent> pictures;
+    std::vector<std::function<void()>> on_pictures;  // for its next round
+    millis shared_until_ms = 0;                      // as a replica has said
+    bool urgent = false;                             // it is among its group's
     bool ended = false;
     bool preferences_lost = false;
     viewer_profile untold;  // until a read quorum has answered a round that carried it
@@ -162,7 +161,9 @@ class lease_table {
     std::string records;
     std::string idle;
     wire::draw_report drawn;
-    std::vector<wire::missed_ad> missed_ads;
+    google::protobuf::RepeatedPtrField<wire::picture_report> pictures;
+    std::map<std::size_t, picture_report> others_pictures;  // by the record's index
+    std::vector<std::function<void()>> on_pictures;
     std::vector<lease_ref> leases;
     std::vector<lease_ref> described;  // those whose records carry a profile
     std::vector<run_list> acks;        // less those that a replica has refused
@@ -217,7 +218,8 @@ class lease_table {
   void await_flush(call_handlers& handlers);
   void learn(round& batch, const wire::answer& answer);
   void learn_ballots(const round& batch, const wire::answer& answer);
-  void learn_missed_ads(const round& batch, const wire::answer& answer);
+  static void learn_pictures(round& batch, const wire::answer& answer);
+  void confirm_pictures(round& batch);
   void learn_sharing(const round& batch, const wire::answer& answer);
   void extend(const round& batch);
 

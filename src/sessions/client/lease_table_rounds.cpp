@@ -64,6 +64,9 @@ void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedul
 void lease_table::renew_soon(lease_id lease) {
   slot& held = slots_[lease];
   held.asked_until_ms = clock_.now_ms() + lease_ms;
+  if (std::exchange(held.urgent, true)) {
+    return;
+  }
   if (held.in->urgent.empty()) {
     urgent_groups_.push_back(held.in);
   }
@@ -77,7 +80,8 @@ void lease_table::renew_urgent() {
   for (const std::shared_ptr<group>& each : std::exchange(urgent_groups_, {})) {
     round batch = begin_round(*each, clock_.now_ms());
     for (const lease_ref ref : std::exchange(each->urgent, {})) {
-      if (const slot* held = resolve(ref)) {
+      if (slot* held = resolve(ref)) {
+        held->urgent = false;
         add_record(batch, ref, held->key);
       }
     }
@@ -112,10 +116,13 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
   if (batch.sent_ms < held->shared_until_ms) {
     batch.drawn.add_held(index);
   }
-  if (held->missed_ad_untold) {
-    wire::missed_ad& missed = batch.missed_ads.emplace_back();
-    missed.set_index(index);
-    missed.set_first_segment(held->missed_ad.value_or(0));
+  if (held->pictures) {
+    wire::picture_report& report = *batch.pictures.Add();
+    report.set_index(index);
+    const millis asking_ms = lease_ms + (2 * segment_ms_(batch.match));
+    held->pictures->report(report, held->fetched_ms > batch.sent_ms - asking_ms);
+    std::ranges::move(held->on_pictures, std::back_inserter(batch.on_pictures));
+    held->on_pictures.clear();
   }
 }
 
@@ -204,13 +211,13 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   }
   batch.drawn.set_serial(++draw_reports_);
   *request.mutable_drawn() = std::move(batch.drawn);
-  request.mutable_missed_ads()->Add(batch.missed_ads.begin(), batch.missed_ads.end());
+  *request.mutable_pictures() = batch.pictures;
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
   call_handlers handlers{.on_answer =
                              [this, sent](const wire::answer& answer) {
                                learn(*sent, answer);
-                               learn_missed_ads(*sent, answer);
+                               learn_pictures(*sent, answer);
                                learn_sharing(*sent, answer);
                              },
                          .timeout_ms = lease_ms};
@@ -222,6 +229,7 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
       relayed_ends_.erase(sent->shard);
       extend(*sent);
       send_deferred(*sent);
+      confirm_pictures(*sent);
     }
   };
   if (!sent->acks.empty()) {
@@ -316,12 +324,21 @@ void lease_table::learn_ballots(const round& batch, const wire::answer& answer) 
   }
 }
 
-void lease_table::learn_missed_ads(const round& batch, const wire::answer& answer) {
-  for (const wire::missed_ad& missed : answer.missed_ads()) {
-    slot* held = missed.index() < batch.leases.size() ? resolve(batch.leases[missed.index()]) : nullptr;
-    if (held != nullptr && !held->missed_ad_untold) {
-      held->missed_ad = missed.first_segment();
+void lease_table::learn_pictures(round& batch, const wire::answer& answer) {
+  for (const wire::picture_report& each : answer.pictures()) {
+    batch.others_pictures[each.index()].add(picture_report::from(each));
+  }
+}
+
+void lease_table::confirm_pictures(round& batch) {
+  for (const wire::picture_report& told : batch.pictures) {
+    if (const slot* held = resolve(batch.leases[told.index()])) {
+      const auto others = batch.others_pictures.extract(told.index());
+      held->pictures->confirm(told, others ? std::optional(others.mapped()) : std::nullopt);
     }
+  }
+  for (const auto& on_answer : std::exchange(batch.on_pictures, {})) {
+    on_answer();
   }
 }
 
@@ -338,12 +355,6 @@ void lease_table::learn_sharing(const round& batch, const wire::answer& answer) 
 }
 
 void lease_table::extend(const round& batch) {
-  for (const wire::missed_ad& told : batch.missed_ads) {
-    if (slot* held = resolve(batch.leases[told.index()]);
-        held != nullptr && held->missed_ad == told.first_segment()) {
-      held->missed_ad_untold = false;
-    }
-  }
   for (const lease_ref ref : batch.described) {
     if (slot* held = resolve(ref)) {
       held->untold = {};

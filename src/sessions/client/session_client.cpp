@@ -194,22 +194,6 @@ void session_client::read(const session_claims& session, preferences_callback do
 
 /// Any other edge got its lease from a read quorum, which meets this one. A replica that does not name even
 /// this edge has no memory to go by.
-void session_client::is_only_served_by(node_id edge, const session_claims& session,
-                                       std::function<void(bool)> done) {
-  constexpr millis timeout_ms = 400;
-  wire::batch batch = batch_of(session.match, session.session);
-  batch.set_query(wire::presence);
-  const auto alone = std::make_shared<bool>(true);
-  const auto take = [edge, alone](const wire::answer& answer) {
-    const auto& named = answer.leasing_edges();
-    *alone &= !named.empty() && std::ranges::count(named, edge) == named.size();
-  };
-  quorum_.call(session.session.shard, std::move(batch),
-               {.on_answer = take,
-                .on_read = [alone, done = std::move(done)](bool answered) { done(answered && *alone); },
-                .timeout_ms = timeout_ms});
-}
-
 void session_client::record(const session_claims& session, const std::vector<impression>& seen, bool was_sent,
                             receipts_callback done) {
   std::make_shared<posting>(quorum_, session, seen, std::move(done))->start(was_sent, keeps_floors_());

@@ -17,7 +17,6 @@ class session_client {
       : quorum_(quorum), keeps_floors_(std::move(keeps_floors)) {}
 
   void read(const session_claims& session, preferences_callback done);
-  void is_only_served_by(node_id edge, const session_claims& session, std::function<void(bool)> done);
   /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
   /// would take them, and repair would spread what the majority had refused. `was_sent` says that this
   /// request may have put them into a round already.

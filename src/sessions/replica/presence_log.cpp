@@ -32,8 +32,7 @@ void presence_log::observe(shard_id shard, const wire::batch& batch, wire::answe
     }
   }
   if (!batch.idle().empty()) {
-    rounds_.push_back({now_ms, shard, batch.records(), batch.idle(),
-                       batch.has_drawn() ? std::optional(batch.drawn().edge()) : std::nullopt});
+    rounds_.push_back({now_ms, shard, batch.records(), batch.idle()});
   } else if (batch.query() == wire::departure) {
     departures_.push_back({now_ms, shard, batch.records()});
   } else if (batch.query() == wire::presence) {
@@ -65,9 +64,6 @@ void presence_log::answer_query(shard_id shard, const wire::batch& query, wire::
   for (const entry& round : rounds_) {
     if (mentions_it(round)) {
       offer(idle_in(round.records, round.idle, asked.key()), now_ms - round.heard_ms);
-      if (round.edge) {
-        answer.add_leasing_edges(*round.edge);
-      }
     }
   }
   for (const entry& departure : departures_) {

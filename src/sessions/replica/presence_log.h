@@ -1,7 +1,7 @@
 // When a session last asked for a segment, as a replica can tell. Most viewers are served by one of their
 // replicas, which knows exactly. Of the others it knows from the last few seconds of lease rounds.
-// It is asked only when a member is over the limit, or a viewer skips in a break, so rounds are kept as they
-// came and searched on demand. It lives in memory, since nothing that is confirmed rests on it.
+// It is asked only when a member is over the limit, so rounds are kept as they came and searched on demand.
+// It lives in memory, since nothing that is confirmed rests on it.
 #pragma once
 
 #include <deque>
@@ -34,7 +34,6 @@ class presence_log {
     shard_id shard = 0;
     std::string records;
     std::string idle;  // a byte for each record
-    std::optional<node_id> edge;
   };
 
   void answer_query(shard_id shard, const wire::batch& query, wire::answer& answer) const;

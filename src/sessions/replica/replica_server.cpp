@@ -235,7 +235,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   answer.set_emptied_mark(partitions_.emptied_mark(request.shard()));
   presence_.observe(request.shard(), batch, answer);
   copies_.observe(request.shard(), batch, answer);
-  missed_ads_.observe(batch, answer);
+  pictures_.observe(batch, answer);
   if (batch.from_viewers() && !counts) {
     return;  // it may have missed an end, and repair brings whatever the others take
   }

@@ -1,0 +1,156 @@
+#include "sessions/model/pictures_sent.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sessions/model/segment_ranges.h"
+#include "util/assert.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr std::size_t max_ranges = 64;
+/// More than a viewer plays between two rounds, so only one who hurries or jumps needs a round of its own.
+constexpr segment_number claim_length = 8;
+
+using packed_ranges = google::protobuf::RepeatedField<std::uint32_t>;
+
+segment_ranges unpacked(const packed_ranges& packed) {
+  segment_ranges ranges;
+  for (int index = 0; index + 1 < packed.size(); index += 2) {
+    ranges.push_back({packed[index], std::max(packed[index], packed[index + 1])});
+  }
+  return ranges;
+}
+
+void pack_ranges(const segment_ranges& ranges, packed_ranges& out) {
+  for (const segment_range& each : ranges) {
+    out.Add(each.first);
+    out.Add(each.last);
+  }
+}
+
+bool holds(const segment_ranges& ranges, segment_number number) {
+  return std::ranges::any_of(
+      ranges, [number](const segment_range& each) { return each.first <= number && number <= each.last; });
+}
+
+void unite(segment_ranges& ranges, const segment_ranges& more) {
+  if (!more.empty()) {
+    add_ranges(ranges, more);
+    ranges = coarsened(std::move(ranges), max_ranges);
+  }
+}
+
+void insert_segment(segment_ranges& ranges, segment_number number) {
+  if (!ranges.empty() && ranges.back().last + 1 == number) {
+    ranges.back().last = number;
+  } else if (!holds(ranges, number)) {
+    unite(ranges, {{number, number}});
+  }
+}
+
+}  // namespace
+
+picture_report picture_report::from(const wire::picture_report& told) {
+  return {unpacked(told.shown()), unpacked(told.missed()), unpacked(told.claimed()), unpacked(told.lapsed())};
+}
+
+void picture_report::write(wire::picture_report& out) const {
+  pack_ranges(shown, *out.mutable_shown());
+  pack_ranges(missed, *out.mutable_missed());
+  pack_ranges(claimed, *out.mutable_claimed());
+  pack_ranges(lapsed, *out.mutable_lapsed());
+}
+
+void picture_report::add(const picture_report& more) {
+  unite(shown, more.shown);
+  unite(missed, more.missed);
+  unite(claimed, more.claimed);
+  unite(lapsed, more.lapsed);
+}
+
+void pictures_sent::request_began(segment_number number) {
+  under_way_.push_back(number);
+  last_asked_ = number;
+}
+
+void pictures_sent::request_ended(segment_number number) {
+  const auto* const found = std::ranges::find(under_way_, number);
+  TOUCHLINE_ASSERT(found != under_way_.end());
+  under_way_.erase(found);
+}
+
+void pictures_sent::note_sent(segment_number number, bool as_due) {
+  for (const segment_range& claim : standing_claims()) {
+    if (number <= claim.last + 1) {
+      presume_shown(claim.first, number);
+    }
+  }
+  spent_ = known_.lapsed;
+  insert_segment(as_due ? known_.shown : known_.missed, number);
+  insert_segment(sent_here_, number);
+}
+
+void pictures_sent::presume_shown(segment_number first, segment_number end) {
+  for (; first < end; ++first) {
+    if (!has_missed(first)) {
+      insert_segment(known_.shown, first);
+    }
+  }
+}
+
+segment_ranges pictures_sent::standing_claims() const {
+  segment_ranges claims = known_.claimed;
+  if (known_.lapsed != spent_) {
+    unite(claims, known_.lapsed);
+  }
+  return claims;
+}
+
+bool pictures_sent::has_had(segment_number number) const {
+  return holds(known_.shown, number) || std::ranges::count(under_way_, number) > 0 ||
+         (holds(standing_claims(), number) && !holds(known_.missed, number));
+}
+
+bool pictures_sent::has_missed(segment_number number) const {
+  return holds(known_.missed, number) && !holds(known_.shown, number);
+}
+
+bool pictures_sent::was_sent_here(segment_number number) const {
+  return holds(sent_here_, number);
+}
+
+bool pictures_sent::is_claimed_here(segment_number number) const {
+  return holds(confirmed_claim_, number) && holds(reported_claim_, number);
+}
+
+bool pictures_sent::goes_on_at(segment_number number) const {
+  return last_asked_ && (number == *last_asked_ || number == *last_asked_ + 1);
+}
+
+void pictures_sent::report(wire::picture_report& out, bool still_asking) {
+  segment_ranges claims;
+  for (const segment_number number : under_way_) {
+    claims.push_back({number, number + claim_length});
+  }
+  if (last_asked_ && still_asking) {
+    claims.push_back({*last_asked_, *last_asked_ + claim_length});
+  }
+  reported_claim_.clear();
+  add_ranges(reported_claim_, claims);
+  out.set_since_ms(since_ms_);
+  picture_report{known_.shown, known_.missed, reported_claim_}.write(out);
+}
+
+void pictures_sent::confirm(const wire::picture_report& told, const std::optional<picture_report>& others) {
+  confirmed_claim_ = unpacked(told.claimed());
+  if (others) {
+    has_history_ = true;
+    known_.claimed.clear();
+    known_.lapsed.clear();
+    known_.add(*others);
+  }
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,75 @@
+// Which segments' pictures a session has been sent, by any edge. An ad earns only while none of it is
+// lacking.
+//
+// Each lease round tells the replicas what this edge has sent, and brings back what the others have. An edge
+// can die with its last few segments untold, so a round also *claims* those that it may send next, and other
+// edges take them as sent. An edge gives up its claim when the viewer stops asking. The claim of one that has
+// failed stands until the viewer's next segment shows how far it got.
+//
+// Invariant: while the replicas answer, an edge sends an ad's picture only under a claim that they hold.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "model/types.h"
+#include "sessions/sessions.pb.h"
+
+namespace touchline::sessions {
+
+/// What one or more edges have said of a session.
+struct picture_report {
+  segment_ranges shown;    // with what was due in them
+  segment_ranges missed;   // with something else in place of an ad
+  segment_ranges claimed;  // they may have been sent since
+  segment_ranges lapsed;   // claimed by edges that have not been heard from for a lease
+
+  static picture_report from(const wire::picture_report& told);
+  void write(wire::picture_report& out) const;
+  /// Beyond a few dozen ranges, the shortest gaps are filled.
+  void add(const picture_report& more);
+};
+
+class pictures_sent {
+ public:
+  explicit pictures_sent(millis now_ms) : since_ms_(now_ms) {}
+
+  /// Each request for a picture begins and ends once, whatever its answer.
+  void request_began(segment_number number);
+  void request_ended(segment_number number);
+  void note_sent(segment_number number, bool as_due);
+  /// For segments of which nobody can know. It leaves out those that are known to have been missed.
+  void presume_shown(segment_number first, segment_number end);
+
+  /// It has been sent, is on its way from this edge, or is claimed by another.
+  [[nodiscard]] bool has_had(segment_number number) const;
+  [[nodiscard]] bool has_missed(segment_number number) const;
+  [[nodiscard]] bool was_sent_here(segment_number number) const;
+  [[nodiscard]] bool is_claimed_here(segment_number number) const;
+  /// It is the last that was asked for here, or the next.
+  [[nodiscard]] bool goes_on_at(segment_number number) const;
+  /// Whether the replicas remember that the session was served before this edge took it up.
+  [[nodiscard]] bool has_history() const { return has_history_; }
+
+  /// For a round that is leaving.
+  void report(wire::picture_report& out, bool still_asking);
+  /// A read quorum has answered that round. `others` is nothing if they know of no other edge.
+  void confirm(const wire::picture_report& told, const std::optional<picture_report>& others);
+
+ private:
+  /// The other edges' claims that still stand.
+  [[nodiscard]] segment_ranges standing_claims() const;
+
+  millis since_ms_;
+  picture_report known_;  // its claims are the other edges'
+  segment_ranges sent_here_;
+  segment_ranges spent_;  // the lapsed claims, when a picture was last sent
+  absl::InlinedVector<segment_number, 2> under_way_;
+  std::optional<segment_number> last_asked_;
+  segment_ranges reported_claim_;
+  segment_ranges confirmed_claim_;
+  bool has_history_ = false;
+};
+
+}  // namespace touchline::sessions
