@@ -798,8 +798,8 @@ TEST_F(past_break, a_pause_of_any_length_after_a_change_of_edge_loses_nothing) {
   match.cluster.world.run_for(16'000);
   EXPECT_TRUE(play(0, {2}));
   match.cluster.world.run_for(60'000);  // it loses its place
-  EXPECT_TRUE(play(0, {3, 4}));
   EXPECT_FALSE(play(0, {7}));
+  EXPECT_TRUE(play(0, {3, 4}));
 }
 
 TEST_F(past_break, a_buffer_that_is_filled_at_several_edges_earns) {

@@ -77,7 +77,8 @@ void ad_ballots::promise(proposal open, std::int64_t above) {
   const std::int64_t ballot = (round * one_round) + static_cast<std::int64_t>(random_() % one_round);
   write(open, {.promised_ballot = ballot}, [this, open, ballot](const tally& held) {
     const ads_result found = held.result(open.at);
-    if (held.highest_ballot > ballot) {
+    // An edge of 0.6.0 can have decided a later break under a lower ballot.
+    if (held.highest_ballot > ballot || found.status == ads_status::forgotten) {
       finish_or_retry(open, held);
       return;
     }
