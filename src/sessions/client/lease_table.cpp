@@ -85,14 +85,17 @@ void lease_table::detach(lease_id lease) {
   members[freed.place] = members.back();
   slots_[members.back()].place = freed.place;
   members.pop_back();
-  if (!freed.draws.empty()) {
-    freed.in->parted.push_back({freed.key, {lease, freed.generation}, freed.draws, freed.untold});
+  if (!freed.draws.empty() || freed.pictures) {
+    freed.in->parted.push_back({freed.key,
+                                {lease, freed.generation},
+                                freed.draws,
+                                freed.draws.empty() ? viewer_profile{} : freed.untold,
+                                std::move(freed.pictures)});
     freed.draws.clear();
   }
   freed.in->schedule->remove_session();
   freed.in.reset();
   freed.confirmed.clear();
-  freed.pictures.reset();
   freed.on_pictures.clear();
   unleased_acks_.erase(lease);
   ++freed.generation;

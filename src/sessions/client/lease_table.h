@@ -101,6 +101,7 @@ class lease_table {
     lease_ref of;
     draw_list draws;
     viewer_profile untold;
+    std::shared_ptr<pictures_sent> pictures;
   };
   /// Who waits for those that were posted, by their place among the acknowledgements.
   using posted_acks = std::map<std::size_t, std::function<void(bool)>>;
@@ -213,6 +214,8 @@ class lease_table {
                   session_control told = {});
   /// Moves them to the newest record.
   static void add_draws(round& batch, draw_list& draws);
+  /// Of the newest record.
+  static void add_pictures(round& batch, pictures_sent& sent, bool still_asking);
   void send(round batch, std::function<void()> on_renewed = nullptr);
   /// Puts off `on_read` until the flush, unless that is slow.
   void await_flush(call_handlers& handlers);

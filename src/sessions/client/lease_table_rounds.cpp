@@ -117,13 +117,17 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
     batch.drawn.add_held(index);
   }
   if (held->pictures) {
-    wire::picture_report& report = *batch.pictures.Add();
-    report.set_index(index);
     const millis asking_ms = lease_ms + (2 * segment_ms_(batch.match));
-    held->pictures->report(report, held->fetched_ms > batch.sent_ms - asking_ms);
+    add_pictures(batch, *held->pictures, held->fetched_ms > batch.sent_ms - asking_ms);
     std::ranges::move(held->on_pictures, std::back_inserter(batch.on_pictures));
     held->on_pictures.clear();
   }
+}
+
+void lease_table::add_pictures(round& batch, pictures_sent& sent, bool still_asking) {
+  wire::picture_report& report = *batch.pictures.Add();
+  report.set_index(static_cast<std::uint32_t>(batch.leases.size() - 1));
+  sent.report(report, still_asking);
 }
 
 void lease_table::add_draws(round& batch, draw_list& draws) {
@@ -161,6 +165,9 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
   for (parting_draws& each : std::exchange(due->parted, {})) {
     add_record(batch, each.of, each.key, {}, {.viewer = each.untold});
     add_draws(batch, each.draws);
+    if (each.pictures) {
+      add_pictures(batch, *each.pictures, false);
+    }
   }
   if (now_ms - due->renewed_ms >= lease_ms) {
     metrics().lapsed_rounds.Increment();

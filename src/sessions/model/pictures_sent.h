@@ -3,8 +3,8 @@
 //
 // Each lease round tells the replicas what this edge has sent, and brings back what the others have. An edge
 // can die with its last few segments untold, so a round also *claims* those that it may send next, and other
-// edges take them as sent. An edge gives up its claim when the viewer stops asking. The claim of one that has
-// failed stands until the viewer's next segment shows how far it got.
+// edges take them as sent. An edge gives up its claim when the viewer stops asking or leaves. The claim of
+// one that has failed stands until the viewer's next segment shows how far it got.
 //
 // Invariant: while the replicas answer, an edge sends an ad's picture only under a claim that they hold.
 #pragma once
