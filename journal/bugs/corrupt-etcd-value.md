@@ -26,7 +26,7 @@ fails it counts as that member's failure, so the call goes to another. The origi
 **A record with no checksum that does not parse** still kept whichever origin had read it out for good. Now that read fails, and is repeated at the next member.
 If every member has the same record, as when a later release wrote it, the origin stays out, since it could otherwise give that match's name or id to another.
 
-**What remains.** A value has no checksum until this build has written it, so damage that still parses goes unseen. Damage to a key or a revision in etcd's file is
+**What remains.** A value has no checksum until this build has written it, so damage that still parses goes unseen. The checksum has since come to cover the key, but damage to a revision is
 [not detected](flipped-key-in-etcd.md).
 
 **Tests.** `EtcdGateway.ACorruptValueIsReadFromAnotherMember`, `Currency.ReturnsIfOnlyOneMembersCopyOfARecordDoesNotParse` and `EtcdChecksum.ABuildWithoutItCanReadAndChangeARecord`.

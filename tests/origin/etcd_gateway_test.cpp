@@ -173,15 +173,31 @@ TEST_F(EtcdGateway, ACorruptValueIsReadFromAnotherMember) {
   EXPECT_THAT(outcomes[1].error, ::testing::HasSubstr("corrupt"));
 }
 
-TEST_F(EtcdGateway, KnownIssueAValueUnderAKeyThatItWasNotWrittenToCountsAsCorrupt) {
+/// An answer with one value, which was in truth written to `written_to`, at revision 1.
+auto holding_score(const std::string& key, const std::string& written_to, revision modified = 1) {
+  return [=](std::string_view, http::response_handle reply) {
+    etcd_api::txn_response answer;
+    etcd_api::entry& entry = *answer.add_responses()->mutable_range()->add_kvs();
+    entry.set_key(cluster::etcd_access().prefix + key);
+    entry.set_value(with_checksum("1-0", written_to));
+    entry.set_mod_revision(modified);
+    succeed(reply, 2, answer);
+  };
+}
+
+TEST_F(EtcdGateway, AValueUnderAKeyThatItWasNotWrittenToIsReadFromAnotherMember) {
+  members[0].answer = holding_score("head/3", "head/1");
+  members[1].answer = members[2].answer = holding_score("head/1", "head/1");
+  read();
+  ASSERT_TRUE(ended(1));
+  ASSERT_TRUE(outcomes[0].answered());
+  EXPECT_EQ(outcomes[0].reads.at(0).at(0).key, "head/1");
+  EXPECT_EQ(outcomes[0].reads.at(0).at(0).value, "1-0");
+}
+
+TEST_F(EtcdGateway, KnownIssueAValueWithARevisionThatItWasNotWrittenAtCountsAsCorrupt) {
   for (fake_member& each : members) {
-    each.answer = [](std::string_view, http::response_handle reply) {
-      etcd_api::txn_response answer;
-      etcd_api::entry& entry = *answer.add_responses()->mutable_range()->add_kvs();
-      entry.set_key("a key with a flipped bit");
-      entry.set_value(with_checksum("1-0"));
-      succeed(reply, 2, answer);
-    };
+    each.answer = holding_score("head/1", "head/1", 3);
   }
   read();
   ASSERT_TRUE(ended(1));

@@ -90,7 +90,7 @@ outcome decode(etcd_api::txn_response& answer, const etcd_api::response_header& 
       std::vector<key_value>& found = result.reads.emplace_back();
       for (etcd_api::entry& entry : *response.mutable_range()->mutable_kvs()) {
         std::string& key = entry.mutable_key()->erase(0, prefix.size());
-        std::optional<std::string> value = without_checksum(std::move(*entry.mutable_value()));
+        std::optional<std::string> value = without_checksum(std::move(*entry.mutable_value()), key);
         if (!value) {
           return {.error = "its copy of " + key + " is corrupt", .corrupt = true};
         }

@@ -34,6 +34,7 @@ void store_fence::raise() {
   root_.run({.puts = {{store_id_key(owner_), fenced(owner_.store, floor_)}},
              .guard = store_guard(owner_, floor_ - 1)},
             [this](const outcome& result) {
+              is_up_ |= result.answered();
               result.answered() ? retry_.reset() : retry_.retry([this] { raise(); });
             });
 }

@@ -21,6 +21,8 @@ class store_fence {
   store_fence(util::scheduler& clock, etcd& root, cluster::data_owner owner);
 
   void follow(const cluster::cluster_map& map);
+  /// etcd has said that no origin of release 0.6.0 or earlier can use the store any more.
+  [[nodiscard]] bool is_up() const { return is_up_; }
 
  private:
   void raise();
@@ -28,6 +30,7 @@ class store_fence {
   etcd& root_;
   cluster::data_owner owner_;
   cluster::feature_set floor_ = 0;
+  bool is_up_ = false;
   rpc::retry_loop retry_;
 };
 
