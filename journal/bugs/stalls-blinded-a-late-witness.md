@@ -6,11 +6,11 @@
 
 **Cause.** Each origin writes a start after each stall, and etcd kept only the latest 32. Those that had followed the loss were pushed out.
 
-**Fix.** Besides the latest 32, etcd keeps 32 earlier starts of processes, which no stall pushes out. A history says from which revision it is complete, so that a forgotten start is not taken for a loss.
+**Wrong at first.** etcd also kept 32 earlier starts of processes, which no stall pushed out. That mended the tester's story, but enough restarts still blinded a witness, and so did stalls if no origin had restarted at the loss.
 
-**Cost.** The origins' announcements and the witnesses' files can hold 64 starts, which is about 1 KB. That was not timed.
+**Fix.** No start is forgotten. One that leaves the latest 32 moves to a key that names its revision. A witness whose history ends before those 32 keeps that history, and reports its revision and its last start.
+An origin looks up that stretch, and announces what it finds. If that is anything but the witness's own last start, writes were lost.
 
-**What remains.** A late witness still sees nothing once the processes have started 32 to 64 more times. If no origin restarted at the loss, 32 starts of either kind are enough.
-Keeping every start, and looking up the witness's revision on request, would mend both. It was not built. `KnownIssue.AWitnessSeesALossAfterAnyNumberOfStarts` is expected to fail.
+**Cost.** etcd keeps about 100 bytes for each start, for as long as the store lasts. An origin reads one more small range for each late witness, up to 16 a second. That was not timed.
 
-**Tests.** `Witness.SeesALossHoweverManyOutagesHaveFollowed` and `Witness.TakesNoForgottenStartForALoss`.
+**Tests.** `LateHistory.*` for the witness, and `late_edge.*` on real processes.

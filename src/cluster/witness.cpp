@@ -13,16 +13,23 @@ namespace {
 
 constexpr std::size_t checksum_bytes = 32;
 constexpr millis loss_shown_ms = 3'600'000;
-/// A witness can tell nothing once the starts that followed a loss are forgotten.
-constexpr int starts_kept = 32;
 
 bool lacks_a_start_of(const store_history& one, const store_history& other) {
-  const std::int64_t oldest =
-      std::max(one.complete_from(), one.starts().empty() ? 0 : one.starts(0).revision());
+  const std::int64_t oldest = one.starts().empty() ? 0 : one.starts(0).revision();
   return std::ranges::any_of(other.starts(), [&](const origin_start& start) {
     return oldest <= start.revision() && start.revision() <= one.revision() &&
            std::ranges::count(one.starts(), start.id(), &origin_start::id) == 0;
   });
+}
+
+bool is_same_end(const store_history& one, const store_history& other) {
+  return end_of(one).SerializeAsString() == end_of(other).SerializeAsString();
+}
+
+/// The witness's last start must be the only one there.
+bool confirms(const earlier_starts& excerpt) {
+  return std::ranges::equal(excerpt.starts(), excerpt.asked_for().starts(), {}, &origin_start::id,
+                            &origin_start::id);
 }
 
 /// Empty if the file is missing or damaged.
@@ -41,18 +48,17 @@ bool have_diverged(const store_history& one, const store_history& other) {
   return lacks_a_start_of(one, other) || lacks_a_start_of(other, one);
 }
 
-std::optional<int> thin_starts(store_history& history) {
-  const int earlier = history.starts_size() - starts_kept;
-  if (earlier < 0) {
-    return std::nullopt;
+store_history end_of(const store_history& history) {
+  store_history end;
+  end.set_revision(history.revision());
+  if (!history.starts().empty()) {
+    *end.add_starts() = *history.starts().rbegin();
   }
-  history.set_complete_from(history.starts(earlier).revision());
-  for (int index = 0; index < earlier; ++index) {
-    if (history.starts(index).after_outage()) {
-      return index;
-    }
-  }
-  return earlier > starts_kept ? std::optional(0) : std::nullopt;
+  return end;
+}
+
+bool is_late(const store_history& seen, const store_history& read) {
+  return !seen.starts().empty() && !read.starts().empty() && seen.revision() < read.starts(0).revision();
 }
 
 witness::witness(io::loop& loop, const std::filesystem::path& folder, const std::string& cluster_id)
@@ -68,12 +74,19 @@ witness::witness(io::loop& loop, const std::filesystem::path& folder, const std:
 }
 
 void witness::hear(const testimony& read) {
-  const bool lost = seen_.has_history() ? have_diverged(seen_.history(), read.history())
-                                        : has_left_a_store_ && read.history().first_store();
+  bool lost = seen_.has_history() ? have_diverged(seen_.history(), read.history())
+                                  : has_left_a_store_ && read.history().first_store();
+  bool is_checked = !is_late(seen_.history(), read.history());
+  for (const earlier_starts& excerpt : read.excerpts()) {
+    if (!is_checked && is_same_end(excerpt.asked_for(), seen_.history())) {
+      is_checked = true;
+      lost |= !confirms(excerpt);
+    }
+  }
   if (lost) {
     note_loss();
   }
-  if (lost || read.history().revision() > seen_.history().revision()) {
+  if (lost || (is_checked && read.history().revision() > seen_.history().revision())) {
     *seen_.mutable_history() = read.history();
     unsaved_ = true;
   }
@@ -137,7 +150,7 @@ edge_witness::edge_witness(const node_context& node, gossip& origins)
   });
   const auto report = [this, &origins] {
     testimony seen = witness_.seen();
-    seen.clear_history();
+    *seen.mutable_history() = end_of(seen.history());
     origins.tell_origins(topic::witness, seen.SerializeAsString());
   };
   report();

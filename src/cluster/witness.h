@@ -4,12 +4,12 @@
 // A revision alone would prove nothing once new writes had passed it. But every origin begins by writing a
 // *start* with a random id, and does so again after each outage. So a history that has been begun again has a
 // start where the lost one had none. A witness can therefore tell that writes were lost, however late it
-// returns.
+// returns. Origins announce only the latest starts, so one that is later than those keeps its history until
+// an origin has looked up the earlier ones for it.
 #pragma once
 
 #include <filesystem>
 #include <map>
-#include <optional>
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
@@ -24,9 +24,10 @@ constexpr millis witness_period_ms = 1000;
 /// Neither can have grown out of the other.
 bool have_diverged(const store_history& one, const store_history& other);
 
-/// Sets `complete_from`, and gives the index of a start that etcd need keep no longer. It keeps the latest
-/// starts, and as many earlier ones of processes, so that outages cannot push those out.
-std::optional<int> thin_starts(store_history& history);
+/// Its revision, and its last start.
+store_history end_of(const store_history& history);
+/// `seen` ends before the first start of `read`, so have_diverged() cannot tell.
+bool is_late(const store_history& seen, const store_history& read);
 
 class witness {
  public:

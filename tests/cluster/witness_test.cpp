@@ -1,7 +1,8 @@
 #include "cluster/witness.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include "support/scratch_folder.h"
 
 namespace touchline::cluster {
 namespace {
@@ -34,49 +35,46 @@ TEST(Witness, SeesTheLossOfOneWriteHoweverManyHaveFollowed) {
   EXPECT_TRUE(have_diverged(history(50, {{1, 2}, {4, 40}}), history(11, {{1, 2}, {2, 11}})));
 }
 
-/// Adds that many starts, and forgets as origins do. Gives what was read after each.
-std::vector<store_history> add_starts(store_history& store, int count, bool after_outage) {
-  std::vector<store_history> reads;
-  for (int added = 0; added < count; ++added) {
-    store.set_revision(store.revision() + 1);
-    origin_start& start = *store.add_starts();
-    start.set_id(1000 + store.revision());
-    start.set_revision(store.revision());
-    start.set_after_outage(after_outage);
-    if (const std::optional<int> needless = thin_starts(reads.emplace_back(store))) {
-      store.mutable_starts()->DeleteSubrange(*needless, 1);
+/// It saw revision 10, and the origins now announce no start before 700.
+class LateHistory : public ::testing::Test {
+ protected:
+  LateHistory() {
+    *read.mutable_history() = history(10, {{1, 2}, {2, 4}});
+    late.hear(read);
+    *read.mutable_history() = history(900, {{70, 700}, {80, 800}});
+  }
+  void hear_excerpt(const store_history& asked_for, std::initializer_list<int> ids) {
+    earlier_starts& excerpt = *read.add_excerpts();
+    *excerpt.mutable_asked_for() = end_of(asked_for);
+    for (const int id : ids) {
+      excerpt.add_starts()->set_id(id);
     }
+    late.hear(read);
   }
-  return reads;
+
+  testing::scratch_folder folder;
+  io::loop loop;
+  witness late{loop, folder.path(), "cluster"};
+  testimony read;
+};
+
+TEST_F(LateHistory, IsKeptUntilItsOwnExcerptConfirmsIt) {
+  late.hear(read);
+  hear_excerpt(history(11, {{2, 4}}), {2, 3});
+  EXPECT_EQ(late.seen().history().revision(), 10);
+  hear_excerpt(late.seen().history(), {2});
+  EXPECT_EQ(late.seen().history().revision(), 900);
+  EXPECT_FALSE(late.seen().saw_loss());
 }
 
-TEST(Witness, SeesALossHoweverManyOutagesHaveFollowed) {
-  store_history store = history(5, {{1, 2}});
-  add_starts(store, 1, false);
-  EXPECT_TRUE(have_diverged(history(6, {{1, 2}}), add_starts(store, 500, true).back()));
+TEST_F(LateHistory, ShowsALossIfEtcdHasAnotherStartWithinIt) {
+  hear_excerpt(late.seen().history(), {2, 3});
+  EXPECT_TRUE(late.seen().saw_loss());
 }
 
-TEST(Witness, TakesNoForgottenStartForALoss) {
-  store_history store = history(5, {{1, 2}});
-  std::vector<store_history> reads;
-  for (int round = 0; round < 40; ++round) {
-    reads.push_back(add_starts(store, 3, false).back());
-    reads.push_back(add_starts(store, round + 1, true).back());
-  }
-  EXPECT_LE(store.starts_size(), 64);
-  for (const store_history& one : reads) {
-    for (const store_history& other : reads) {
-      ASSERT_FALSE(have_diverged(one, other)) << one.revision() << " and " << other.revision();
-    }
-  }
-}
-
-TEST(KnownIssue, AWitnessSeesALossAfterAnyNumberOfStarts) {
-  for (const bool after_outage : {false, true}) {
-    store_history store = history(5, {{1, 2}});
-    const store_history read = add_starts(store, 70, after_outage).back();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_diverged(history(6, {{1, 2}}), read)), "");
-  }
+TEST_F(LateHistory, ShowsALossIfEtcdLacksItsLastStart) {
+  hear_excerpt(late.seen().history(), {});
+  EXPECT_TRUE(late.seen().saw_loss());
 }
 
 }  // namespace

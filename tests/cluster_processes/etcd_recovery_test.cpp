@@ -1,4 +1,5 @@
 // etcd's members after restored disks and replaced machines, and an etcd that is full.
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -6,7 +7,7 @@
 #include <ranges>
 #include <thread>
 
-#include "cluster/witness.pb.h"
+#include "cluster/witness.h"
 #include "faults/disks.h"
 #include "origin/etcd/etcd_membership.h"
 #include "origin/etcd/member_disk.h"
@@ -55,16 +56,18 @@ class etcd_recovery : public ::testing::Test {
     return eventually(
         [&] { return util::read_file(cluster.log_file(member)).find(advice) != std::string::npos; });
   }
-  [[nodiscard]] int put(segment_number number, std::string_view bytes) const {
-    return cluster
-        .ask_origins("PUT", fmt::format("/v1/matches/final/segments/{}", number),
-                     cluster.file().publisher_token, bytes,
-                     fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number))
-        .status;
+  [[nodiscard]] answer publish(segment_number number, std::string_view bytes) const {
+    return cluster.ask_origins("PUT", fmt::format("/v1/matches/final/segments/{}", number),
+                               cluster.file().publisher_token, bytes,
+                               fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number));
   }
-  /// A try that got 503 while etcd came back may have been stored, and its repeat then gets 200.
+  [[nodiscard]] int put(segment_number number, std::string_view bytes) const {
+    return publish(number, bytes).status;
+  }
+  /// A try that got 503 while etcd came back may have been stored, and only then may its repeat get 200.
   void expect_stored(segment_number number, std::string_view bytes) const {
-    EXPECT_THAT(put(number, bytes), ::testing::AnyOf(200, 201)) << number;
+    const answer got = publish(number, bytes);
+    EXPECT_THAT(got.status, ::testing::AnyOf(201, got.repeated ? 200 : 201)) << number;
     EXPECT_EQ(put(number, "other bytes"), 409) << number;
   }
   void await_listening(const std::string& origin) const {
@@ -365,6 +368,41 @@ TEST_F(etcd_recovery, a_restored_disk_that_only_the_absent_machine_could_expose_
     ASSERT_EQ(put(number, "later"), 201);
   }
   start({"etcd1", "origin1"});
+  expect_loss_in_status();
+}
+
+/// The edge is away for so many starts that the origins announce none that it has seen.
+class late_edge : public etcd_recovery {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] { return seen_by("s0-m0").history().starts_size() >= 3; }));
+    kill({"s0-m0"});
+    for (int start = 0; start < 32; ++start) {
+      change("put", {{"key", key(fmt::format("starts/{}", start))}});
+    }
+    ASSERT_TRUE(eventually([&] { return cluster::is_late(left_at(), seen_by("origin0").history()); }));
+  }
+  [[nodiscard]] cluster::store_history left_at() const { return seen_by("s0-m0").history(); }
+  [[nodiscard]] std::string key(const std::string& name) const {
+    const auto settings = cluster::load_node_settings(cluster.file().settings_file, "origin0");
+    return absl::Base64Escape(settings.etcd.prefix + settings.owner.cluster_id + "/" + name);
+  }
+  void change(const std::string& how, const util::json& request) const {
+    ASSERT_TRUE(eventually(
+        [&] { return !call_etcd(cluster.url("etcd0"), "/v3/kv/" + how, request, etcd_client()).is_null(); }));
+  }
+};
+
+TEST_F(late_edge, goes_on_once_an_origin_has_looked_up_its_last_start) {
+  const std::int64_t left = left_at().revision();
+  start({"s0-m0"});
+  EXPECT_TRUE(eventually([&] { return seen_by("s0-m0").history().revision() > left; }));
+  EXPECT_FALSE(seen_by("s0-m0").saw_loss());
+}
+
+TEST_F(late_edge, reports_a_loss_if_etcd_has_never_had_that_start) {
+  change("deleterange", {{"key", key("earlier-starts/")}, {"range_end", key("earlier-starts0")}});
+  start({"s0-m0"});
   expect_loss_in_status();
 }
 

@@ -18,7 +18,6 @@ namespace touchline::origin {
 
 /// An origin writes a key here before any other, and again after each outage (cluster/witness.h).
 constexpr const char* starts_folder = "starts/";
-constexpr const char* after_outage_suffix = "-again";
 
 http::http_client_options etcd_client_options(const cluster::node_settings& settings);
 

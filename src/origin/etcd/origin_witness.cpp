@@ -1,6 +1,7 @@
 #include "origin/etcd/origin_witness.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -16,6 +17,13 @@ namespace {
 constexpr millis hearing_ms = 3 * cluster::witness_period_ms;
 /// The word of an edge that has stopped since.
 constexpr millis report_lasts_ms = 60'000;
+constexpr std::size_t starts_announced = 32;
+constexpr std::size_t max_excerpts = 16;
+
+/// A start moves here once it is no longer among the latest. The value is the key that it had.
+std::string earlier_start_key(revision written_at) {
+  return fmt::format("earlier-starts/{:016x}", written_at);
+}
 
 }  // namespace
 
@@ -64,31 +72,62 @@ void origin_witness::read_history() {
   if (std::exchange(reading_, true)) {
     return;
   }
-  store_.run_after_start({.reads = {key_range::under(starts_folder), {.first = first_store_key}}},
-                         [this](const outcome& result) {
-                           reading_ = false;
-                           if (result.answered()) {
-                             on_history(result);
-                           }
-                         });
+  transaction work{.reads = {key_range::under(starts_folder), {.first = first_store_key}}};
+  std::vector<cluster::store_history> late = late_histories();
+  for (const cluster::store_history& end : late) {
+    work.reads.push_back({.first = earlier_start_key(end.starts(0).revision()),
+                          .end = earlier_start_key(end.revision() + 1),
+                          .limit = 2});
+  }
+  store_.run_after_start(work, [this, late = std::move(late)](const outcome& result) {
+    reading_ = false;
+    if (result.answered()) {
+      on_history(result, late);
+    }
+  });
 }
 
-void origin_witness::on_history(const outcome& result) {
+std::vector<cluster::store_history> origin_witness::late_histories() const {
+  std::vector<cluster::store_history> ends;
+  const auto add = [&](const cluster::store_history& seen) {
+    if (ends.size() < max_excerpts && cluster::is_late(seen, last_history_)) {
+      ends.push_back(cluster::end_of(seen));
+    }
+  };
+  add(own_.seen().history());
+  for (const auto& [edge, each] : reports_) {
+    if (node_.loop.now_ms() - each.at_ms < hearing_ms) {
+      add(each.seen.history());
+    }
+  }
+  return ends;
+}
+
+void origin_witness::on_history(const outcome& result, const std::vector<cluster::store_history>& late) {
   std::vector<key_value> starts = result.reads.at(0);
   std::ranges::sort(starts, {}, &key_value::modified);
-  cluster::store_history& history = *read_.mutable_history();
-  history.Clear();
-  history.set_revision(result.at);
-  history.set_first_store(!result.reads.at(1).empty());
+  last_history_.Clear();
+  last_history_.set_revision(result.at);
+  last_history_.set_first_store(!result.reads.at(1).empty());
   for (const key_value& stored : starts) {
-    cluster::origin_start& start = *history.add_starts();
+    cluster::origin_start& start = *last_history_.add_starts();
     start.set_id(util::stable_hash(stored.key));
     start.set_revision(stored.modified);
-    start.set_after_outage(stored.key.ends_with(after_outage_suffix));
   }
-  if (const std::optional<int> needless = cluster::thin_starts(history)) {
-    // An erasure must come with a write (etcd_store.cpp).
-    store_.run({.puts = {{"starts-trimmed", ""}}, .erases = {{.first = starts.at(*needless).key}}},
+  *read_.mutable_history() = last_history_;
+  read_.clear_excerpts();
+  for (std::size_t place = 2; const cluster::store_history& end : late) {
+    cluster::earlier_starts& excerpt = *read_.add_excerpts();
+    *excerpt.mutable_asked_for() = end;
+    for (const key_value& stored : result.reads.at(place++)) {
+      excerpt.add_starts()->set_id(util::stable_hash(stored.value));
+    }
+  }
+  if (starts.size() > starts_announced) {
+    const key_value& oldest = starts.front();
+    store_.run({.conditions = {{oldest.key, oldest.modified}},
+                .puts = {{earlier_start_key(oldest.modified), oldest.key}},
+                .erases = {{.first = oldest.key}}},
                [](const outcome& /*result*/) {});
   }
   announce();

@@ -28,7 +28,9 @@ class origin_witness {
   };
 
   void read_history();
-  void on_history(const outcome& result);
+  /// The ends of a few histories that the last read could not check.
+  [[nodiscard]] std::vector<cluster::store_history> late_histories() const;
+  void on_history(const outcome& result, const std::vector<cluster::store_history>& late);
   void read_log_ends();
   void announce();
   [[nodiscard]] bool has_heard_edges();
@@ -41,6 +43,7 @@ class origin_witness {
   std::function<bool(node_id)> is_heard_;
   cluster::witness own_;
   cluster::testimony read_;  // in this round
+  cluster::store_history last_history_;
   std::map<node_id, report> reports_;
   std::optional<millis> first_heard_ms_;
   bool reading_ = false;
