@@ -6,7 +6,7 @@
 
 **Cause.** The new commits reused the lost stamps and passed them. The better witnesses then overwrote what they knew with the edge's higher stamp.
 
-**Fix.** Each start skips to the wall clock's time in microseconds, and the disk keeps the gaps of its last four starts. The edge reports them. An origin whose stamp lies in a gap keeps it and announces it, and the edge treats that as a rollback.
+**Fix.** Each start skips to the wall clock's time in microseconds, and the disk keeps the gap. An origin keeps the stamp of an edge's earlier process, and announces it, until the edge reports that it has checked it. One that lies in a gap shows a rollback.
 A disk that never went back has reported no stamp in a gap, whatever its clock says, so the clock cannot raise a false alarm. Once a rollback is found the gaps are dropped, so that a second witness does not report it again.
 
 | Option, by reading | Why not |
@@ -15,8 +15,11 @@ A disk that never went back has reported no stamp in a gap, whatever its clock s
 | Skip a fixed amount | If the lost history had a restart too, both would use the same stamps. |
 | Keep the gap in memory | A second start would hide the rollback. |
 
-**Cost.** The stamp's row grows by up to 64 bytes in each commit, and each report by up to about 100. That was not timed.
+**Wrong at first.** The origins did the check, so the gaps were in every report and every commit, and only the last four could be kept. Four more starts hid the rollback. Now the edge checks, and its gaps have a row that is written only at a start.
+A clock that was behind the disk also left no gap. Such a start now skips 2^32 or more, by an amount that depends on the clock. That is not done at every start, since an emptied disk relies on the clock to get past its old stamps.
 
-**What remains.** The old answers are served until the better witness is heard. Nothing shows if the edge has started four more times by then. If its clock is behind the lost stamps, new commits can still pass them.
+**Cost.** The disk grows by 16 bytes at each start, and each report by 10 bytes and 9 more for each stamp that was checked, up to 16. After a start, an origin can keep the earlier stamp for one more exchange. That was not timed.
 
-**Tests.** `LateWitness.ExposesARollbackThatNewCommitsHaveOvertaken` and `…ThoughTheEdgesHaveRestartedAgain`. `LateWitness.RaisesNoAlarm…` show that there is no false report.
+**What remains.** The old answers are served until the better witness is heard.
+
+**Tests.** `LateWitness.ExposesARollbackThatNewCommitsHaveOvertaken` and `…HoweverOftenTheEdgesHaveRestarted`, and `LedgerStamp.ExposesARollbackThoughTheClockHasGoneBackWithTheDisk`. `LateWitness.RaisesNoAlarm…` show that there is no false report.

@@ -8,7 +8,6 @@
 #include "cluster/revocations.h"
 #include "sessions/model/emptied_mark.h"
 #include "sessions/replica/handover_planner.h"
-#include "sessions/storage/ledger_stamp.h"
 #include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/bill_writer.h"
 #include "sessions/totals/match_census.h"
@@ -193,11 +192,11 @@ class origin_sessions_impl final : public origin_sessions {
     if (!report.revocation_pages().empty()) {
       collecting_until_ms_ = context_.clock.now_ms() + report_lifetime_ms;
     }
-    // A stamp that the disk never had is kept, and announced, until the edge has heard it.
+    // The stamp of an earlier process is kept, and announced, until the edge has checked it.
     const std::uint64_t known = disks_[from].highest_stamp;
-    const bool is_in_gap = std::ranges::any_of(
-        report.stamp_gaps(), [&](const auto& gap) { return stamp_gap{gap.first, gap.second}.holds(known); });
-    const std::uint64_t highest_stamp = is_in_gap ? known : std::max(known, report.ledger_stamp());
+    const bool is_checked = known == 0 || known >= report.first_own_stamp() ||
+                            std::ranges::count(report.checked_stamps(), known) > 0;
+    const std::uint64_t highest_stamp = is_checked ? std::max(known, report.ledger_stamp()) : known;
     disks_[from] = {context_.clock.now_ms(),
                     {report.intact_shards().begin(), report.intact_shards().end()},
                     report.has_ledger_stamp() ? std::optional(report.ledger_stamp()) : std::nullopt,

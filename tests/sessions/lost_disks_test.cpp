@@ -152,11 +152,13 @@ class LateWitness : public LostDisks {
       ASSERT_TRUE(record(home, {number, 0, 0}));
     }
   }
-  void record_more_and_restart() {
+  void record_more_and_restart(int times = 1) {
     record_more();
-    kill_replicas();
-    start_replicas();
-    world.run_for(8000);
+    for (int restarts = 0; restarts < times; ++restarts) {
+      kill_replicas();
+      start_replicas();
+      world.run_for(8000);
+    }
   }
 };
 
@@ -178,6 +180,17 @@ TEST_F(LateWitness, ExposesARollbackThatNewCommitsHaveOvertaken) {
 TEST_F(LateWitness, ExposesARollbackThoughTheEdgesHaveRestartedAgain) {
   roll_back(3, true, [this] { record_more_and_restart(); });
   EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, ExposesARollbackHoweverOftenTheEdgesHaveRestarted) {
+  roll_back(3, true, [this] { record_more_and_restart(20); });
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, RaisesNoAlarmHoweverOftenTheEdgesHaveRestarted) {
+  roll_back(0, true, [this] { record_more_and_restart(20); });
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{90});
 }
 
 TEST_F(LateWitness, RaisesNoAlarmIfNoDiskWentBack) {

@@ -45,7 +45,9 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
   }
 
   void take_stamp(items&& found) {
-    image_.stamp = found.empty() ? std::string() : std::string(found.front().value);
+    for (store::item& each : found) {
+      (each.key.size() == 1 ? image_.stamp : image_.stamp_gaps) = std::move(each.value);
+    }
     read({disk_keys::log}, store::fetch::values, &image_reader::take_log);
   }
 

@@ -16,8 +16,9 @@ namespace touchline::sessions {
 struct disk_image {
   std::map<shard_id, cluster::shard_entry> entries;
   std::set<shard_id> emptied;
-  std::string stamp;     // as ledger_stamp stores it
-  bool damaged = false;  // `emptied` does not say so yet
+  std::string stamp;       // as ledger_stamp stores it
+  std::string stamp_gaps;  // likewise
+  bool damaged = false;    // `emptied` does not say so yet
   std::map<partition_id, wire::summary> closed_partitions;
   std::map<partition_id, std::vector<std::string>> open_partitions;  // packed records, to be merged
   std::uint64_t next_log_serial = 0;

@@ -6,6 +6,7 @@
 //   snapshot shard, match          a whole partition
 //   log      serial, shard, match  records that may be in no snapshot yet
 //   opened                         see ledger_stamp.h; it is written again each time that the disk is read
+//   opened   gaps                  likewise
 //   beacons  match, break, session, hash   see beacon_store.h
 #pragma once
 
@@ -28,6 +29,7 @@ constexpr char summary = 'S';
 constexpr char snapshot = 'B';
 constexpr char log = 'L';
 constexpr char opened = 'O';
+constexpr char gaps = 'G';
 constexpr char beacons = 'T';
 
 template <class... Numbers>

@@ -4,70 +4,85 @@
 #include <utility>
 
 #include "sessions/storage/disk_keys.h"
+#include "util/bytes.h"
 
 namespace touchline::sessions {
 namespace {
 
-constexpr std::size_t max_gaps = 4;
+/// More than there are origins.
+constexpr std::size_t max_checked = 16;
+/// More than a process commits.
+constexpr std::uint64_t min_blind_skip = std::uint64_t{1} << 32;
+
+/// Where a start skips to. If the clock is behind the disk, two histories must still not skip alike.
+std::uint64_t skipped_from(std::uint64_t stamp, millis wall_ms) {
+  const std::uint64_t wall_us = static_cast<std::uint64_t>(std::max<millis>(wall_ms, 0)) * 1000;
+  return wall_us > stamp ? wall_us
+                         : stamp + min_blind_skip + (util::stable_hash(wall_us, stamp) % min_blind_skip);
+}
 
 }  // namespace
 
-store::edit ledger_stamp::load(std::string_view stored) {
-  const auto number = [&](std::size_t index) {
-    return disk_keys::number_at<std::uint64_t>(stored, 1 + index * sizeof newest_);
-  };
+std::vector<store::edit> ledger_stamp::load(std::string_view stamp_row, std::string_view gaps_row) {
+  const auto stored = disk_keys::number_at<std::uint64_t>(stamp_row, 1);
+  newest_ = std::max(newest_, stored);
   if (!loaded_) {
-    loaded_ = number(0);
-    for (std::size_t index = 1; number(index) != 0; index += 2) {
-      gaps_.push_back({number(index), number(index + 1)});
+    loaded_ = stored;
+    for (; gaps_row.size() >= sizeof(gap); gaps_row.remove_prefix(sizeof(gap))) {
+      gaps_.push_back({disk_keys::number_at<std::uint64_t>(gaps_row, 0),
+                       disk_keys::number_at<std::uint64_t>(gaps_row, sizeof newest_)});
+      newest_ = std::max(newest_, gaps_.back().before);  // a gap can be flushed without the stamp after it
     }
   }
-  newest_ = std::max(newest_, number(0));
-  return {store::edit::action::put, disk_keys::make(disk_keys::opened), value()};
+  return {{store::edit::action::put, disk_keys::make(disk_keys::opened),
+           disk_keys::make(disk_keys::opened, newest_)},
+          this->gaps_row()};
 }
 
 void ledger_stamp::raise() {
   if (!compared_) {
     return;
   }
-  ++newest_;
-  wal_.log(disk_keys::make(disk_keys::opened), value());
-  wal_.when_flushed(false, [this, stamp = newest_, gaps = gaps_] {
-    if (stamp > flushed_) {
-      flushed_ = stamp;
-      flushed_gaps_ = gaps;
-    }
-  });
+  wal_.log(disk_keys::make(disk_keys::opened), disk_keys::make(disk_keys::opened, ++newest_));
+  wal_.when_flushed(false, [this, stamp = newest_] { flushed_ = std::max(flushed_, stamp); });
 }
 
 bool ledger_stamp::compare(std::uint64_t witnessed, millis wall_ms) {
-  const bool is_unknown = witnessed > newest_ || std::ranges::any_of(gaps_, [&](const stamp_gap& gap) {
-                            return gap.holds(witnessed);
+  const bool is_unknown = witnessed > newest_ || std::ranges::any_of(gaps_, [&](const gap& each) {
+                            return each.after < witnessed && witnessed < each.before;
                           });
+  note_checked(witnessed);
   const bool is_first = !std::exchange(compared_, true);
   if (!is_first && !is_unknown) {
     return false;
   }
   const std::uint64_t last = newest_;
-  newest_ = std::max({newest_, witnessed, static_cast<std::uint64_t>(std::max<millis>(wall_ms, 0)) * 1000});
+  newest_ = skipped_from(std::max(newest_, witnessed), wall_ms);
+  first_own_ = newest_ + 1;
   if (is_unknown) {
     gaps_.clear();  // the disk is refilled, so a second witness must not raise a second alarm
   } else if (last > 0) {
-    gaps_.push_back({last, newest_ + 1});
+    gaps_.push_back({last, first_own_});
   }
-  if (gaps_.size() > max_gaps) {
-    gaps_.erase(gaps_.begin());
-  }
+  wal_.edit(gaps_row());
   raise();
   return is_unknown && loaded_ > 0;
 }
 
-std::string ledger_stamp::value() const {
-  std::string row = disk_keys::make(disk_keys::opened, newest_);
-  for (const stamp_gap& gap : gaps_) {
-    row += disk_keys::make(disk_keys::opened, gap.after, gap.before).substr(1);
+void ledger_stamp::note_checked(std::uint64_t witnessed) {
+  std::erase(checked_, witnessed);
+  checked_.push_back(witnessed);
+  if (checked_.size() > max_checked) {
+    checked_.erase(checked_.begin());
   }
-  return row;
+}
+
+store::edit ledger_stamp::gaps_row() const {
+  std::string row;
+  for (const gap& each : gaps_) {
+    row += disk_keys::make(disk_keys::opened, each.after, each.before).substr(1);
+  }
+  return {store::edit::action::put, disk_keys::make(disk_keys::opened, disk_keys::gaps), std::move(row)};
 }
 
 }  // namespace touchline::sessions

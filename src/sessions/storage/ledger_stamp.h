@@ -6,7 +6,8 @@
 //
 // That origin may have missed the lost writes, and new commits must not then reuse their stamps. So each
 // start skips to the time in microseconds, which leaves a *gap*. An origin that remembers a stamp in a gap
-// has seen writes that this disk never had. A wrong clock can only leave the gap too small.
+// has seen writes that this disk never had. The disk keeps every gap, and an origin keeps the stamp of an
+// earlier process, and gives it back, until the edge reports that it has *checked* it.
 #pragma once
 
 #include <cstdint>
@@ -20,19 +21,12 @@
 
 namespace touchline::sessions {
 
-struct stamp_gap {
-  std::uint64_t after = 0;
-  std::uint64_t before = 0;
-
-  [[nodiscard]] bool holds(std::uint64_t stamp) const { return after < stamp && stamp < before; }
-};
-
 class ledger_stamp {
  public:
   explicit ledger_stamp(write_ahead_log& wal) : wal_(wal) {}
 
-  /// Takes the row's value, and gives the row to store again.
-  store::edit load(std::string_view stored);
+  /// Takes the values of its two rows, and gives the rows to store again.
+  std::vector<store::edit> load(std::string_view stamp_row, std::string_view gaps_row);
   /// Does nothing before the comparison, or a second start could hide a rollback.
   void raise();
   /// True if the answer shows a rollback. A disk of 0.6.0 has no stamp to compare.
@@ -40,17 +34,27 @@ class ledger_stamp {
 
   [[nodiscard]] bool awaits_origins() const { return !compared_ && loaded_ != 0; }
   [[nodiscard]] std::uint64_t to_report() const { return compared_ ? flushed_ : 0; }
-  [[nodiscard]] const std::vector<stamp_gap>& gaps_to_report() const { return flushed_gaps_; }
+  /// The stamps from this one on are this process's own, and need no check.
+  [[nodiscard]] std::uint64_t first_own() const { return first_own_; }
+  /// The latest few.
+  [[nodiscard]] const std::vector<std::uint64_t>& checked() const { return checked_; }
 
  private:
-  [[nodiscard]] std::string value() const;
+  struct gap {
+    std::uint64_t after = 0;
+    std::uint64_t before = 0;
+  };
+
+  void note_checked(std::uint64_t witnessed);
+  [[nodiscard]] store::edit gaps_row() const;
 
   write_ahead_log& wal_;
   std::optional<std::uint64_t> loaded_;
   std::uint64_t newest_ = 0;
   std::uint64_t flushed_ = 0;
-  std::vector<stamp_gap> gaps_;  // of the latest starts, oldest first
-  std::vector<stamp_gap> flushed_gaps_;
+  std::uint64_t first_own_ = 0;
+  std::vector<gap> gaps_;
+  std::vector<std::uint64_t> checked_;
   bool compared_ = false;
 };
 

@@ -220,7 +220,9 @@ void partition_store::restore(disk_image image) {
   drop_erased();
   // What a killed process wrote and never flushed can be read back. A commit flushes it, and every
   // confirmation waits for this one, even that of a repeat which changes nothing.
-  wal_.edit(stamp_.load(image.stamp));
+  for (store::edit& row : stamp_.load(image.stamp, image.stamp_gaps)) {
+    wal_.edit(std::move(row));
+  }
   doubt_ends_ms_ = clock_.now_ms() + max_doubt_ms;
   loaded_ = true;
   on_loaded_();

@@ -166,10 +166,10 @@ void totals_reporter::forget_old(shard_state& state) {
 void totals_reporter::report() {
   wire::report note;
   note.set_shard_count(server_.context().view.map().shards_size());
-  note.set_ledger_stamp(server_.context().partitions.stamp().to_report());
-  for (const stamp_gap& gap : server_.context().partitions.stamp().gaps_to_report()) {
-    (*note.mutable_stamp_gaps())[gap.after] = gap.before;
-  }
+  const ledger_stamp& stamp = server_.context().partitions.stamp();
+  note.set_ledger_stamp(stamp.to_report());
+  note.set_first_own_stamp(stamp.first_own());
+  note.mutable_checked_stamps()->Assign(stamp.checked().begin(), stamp.checked().end());
   note.set_highest_match(highest_match_());
   for (const auto& [shard, state] : shards_) {
     if (state.row) {
