@@ -34,9 +34,7 @@ Every node that runs afterwards has the same disk in both, and a new boot id, so
 Nothing that edges or origins have seen can help, however it is recorded, since that is on those disks too. Only a counter that no restore takes back, such as a TPM's, or
 somebody's word tells them apart. `recover trust-disk` is that word. If the edges are down from T, as in the trial, one restored disk is enough.
 
-**What would narrow it,** to histories in which the edges' disks are restored as well. A witness outside the origin machines must flush something before such a write is confirmed. The cheapest form found: confirm a write
-once all three machines have flushed it, or else once a quorum of edges has flushed that one machine is being left out. Every write would then wait
-for the slowest origin disk, an origin's failover would wait for the edges' disks, and with too few edges nothing could be published. It was not built.
+**A witness that writes wait for** would narrow it to histories in which the edges' disks are restored as well, but only if every write waits for the edges. [Both forms were modelled and timed](../witnesses.md#a-witness-that-writes-wait-for), and each loses writes that today's wait keeps.
 
 **What was built** is [a witness that nothing waits for](../witnesses.md). It makes `trust-disk` refuse a disk that the edges know to be a copy. It cannot end the wait by itself, since the edges may have been down, as in the trial.
 
