@@ -930,3 +930,14 @@ The review was by reading. `one_name` was then run once, and passed.
 | 7e6212a4, the overlay's return | Yes. A viewer can stay at the CDN for 10 s, and viewers come back gradually. | As strict as the manual: 14 s is that stay and two segments. |
 | e516ac5d, an ad-free member | No, but it lacked this case. | Stricter |
 | 32566dd7, Shaka's first seek | No. It found a real stall. | Its assertions are unchanged, and it runs the manual's new code. Nothing forces the race. |
+
+### Tests that were changed with the fixes to recovery
+
+A model that had written none of these changes read them, and tightened each.
+
+| Change | Was the old test wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| c97e3e27, `expect_stored` takes 200 or 201 | Yes. A try that gets 503 may be stored, and the manual gives 200 for its repeat. | No. It took 200 for a first try too, which would mean that the segment was there before it was sent. | 200 passes only after a try that had no clear answer. Other bytes must still get 409. |
+| 2490e7d7, `SqliteDisk.NoCopyHasAnAlteredValue…` commits after the copy has answered | Yes. It expected commits to queue behind a copy, which was the bug. | In its states, yes. But nothing committed any longer while a copy was finding damage. | `CommitsThatAreMadeWhileACopyFindsDamageAreKept` does, and also reads them back. |
+| The judge takes yellow cards in either order from an old origin | Yes. 0.6.0 counts them in the feed's order. | No. Either order passed from the start of the run, and no selftest bounded it. | Only the feed's order passes before the first origin is upgraded, and only the stamps' after the last. A selftest holds both ends. No upgrade has been judged by the new rule. |
+| The tester's script for [an old promise](bugs/old-promise-blocked-a-later-start.md) runs `trust-disk` | Yes. With one member of five empty and another away, the manual asks for that command. | No. Its control could pass by the command too, it did not check what the log asked for, and it looked only for the match's name. | The control must start by itself. Each log must ask for `trust-disk` and not for the promise, and the match's segments must be right either way. |

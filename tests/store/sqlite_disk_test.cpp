@@ -138,6 +138,25 @@ TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItAtOnce) {
                                  health::good}));
 }
 
+TEST_F(SqliteDisk, CommitsThatAreMadeWhileACopyFindsDamageAreKept) {
+  commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
+  std::string bytes = util::read_file(path);
+  bytes[bytes.find("first value")] = 'F';
+  util::write_file(path, bytes);
+  std::vector<health> states;
+  const auto note = [&](const outcome& given) { states.push_back(given.state); };
+  const outcome copied = run([&](disk& opened, const auto& done) {
+    opened.commit({{action::put, "c", "before"}}, note);
+    opened.on_damage_in_copy([](const outcome&) {});
+    opened.copy_to(folder.path() / "copy.db", done);
+    opened.commit({{action::put, "d", "meanwhile"}}, note);
+    opened.commit({{action::put, "e", "meanwhile"}}, note);
+  });
+  EXPECT_EQ(copied.state, health::damaged);
+  EXPECT_EQ(states, std::vector(3, health::good));
+  EXPECT_EQ(read(""), "!damaged= b=second value c=before d=meanwhile e=meanwhile ");
+}
+
 TEST_F(SqliteDisk, CommitsGoOnDuringACopyWhichHasExactlyThoseBeforeIt) {
   path = folder.path() / "odd %41?#" / "test.db";
   const std::filesystem::path copy = folder.path() / "copy.db";

@@ -5,7 +5,7 @@ import re
 from typing import Callable, Iterator
 
 from .. import media
-from ..record import Json
+from ..record import Spell, Json
 from . import ads, members, parts
 from .history import Delivery, Finding, History, Match, Stored, Viewer
 
@@ -115,11 +115,16 @@ def _judge_variants(history: History, match: Match, variants: list[Delivery]) ->
             yield Finding("events.feed_seq_changes", f"{where} has feed_seq {length} after {last_length}")
         last_length = length
         prefix = [event.value for event in feed[:length]]
-        base = match.segments[number]
-        by_old_origin = bool(history.during("old_origins", base.sent, base.confirmed))
-        yield from _judge_figures(
-            prefix, lengths.get(number - 1, length if number else 0), delivery, by_old_origin
-        )
+        orders = card_orders(history.spells, match.segments[number].sent, match.segments[number].confirmed)
+        yield from _judge_figures(prefix, lengths.get(number - 1, length if number else 0), delivery, orders)
+
+
+def card_orders(spells: list[Spell], sent: int, confirmed: int) -> tuple[str, ...]:
+    """How a segment's origin may have counted yellow cards. Up to 0.6.0 they count in the feed's order."""
+    upgrades = [spell.ended for spell in spells if spell.kind == "old_origins"]
+    if all(upgraded < sent for upgraded in upgrades):
+        return ("time",)
+    return ("seq",) if confirmed < min(upgrades) else ("time", "seq")
 
 
 def _judge_length(feed: list[Stored], base: Stored, delivery: Delivery) -> Iterator[Finding]:
@@ -141,7 +146,7 @@ def _judge_length(feed: list[Stored], base: Stored, delivery: Delivery) -> Itera
 
 
 def _judge_figures(
-    prefix: list[Json], earlier_length: int, delivery: Delivery, by_old_origin: bool
+    prefix: list[Json], earlier_length: int, delivery: Delivery, orders: tuple[str, ...]
 ) -> Iterator[Finding]:
     overlay, where = delivery.segment.overlay, delivery.exchange
     incidents = [event for event in prefix if event["type"] in _INCIDENTS]
@@ -154,7 +159,6 @@ def _judge_figures(
     needed = incidents[-5:] + [event for event in incidents if event["seq"] > earlier_length]
     seqs = {event["seq"] for event in listed + needed}
     shown = [event for event in incidents if event["seq"] in seqs]
-    orders = ("time", "seq") if by_old_origin else ("time",)  # Up to 0.6.0, cards count in the feed's order.
     if all(listed != [as_listed(event, standing, order) for event in shown] for order in orders):
         yield Finding("events.list", f"{where} lists {listed}; it needs {needed}")
 

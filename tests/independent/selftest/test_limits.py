@@ -1,7 +1,7 @@
 """Members, sponsors, refused joins, and overlays after an overload."""
 import json
 
-from ..judge.overlays import as_listed
+from ..judge.overlays import as_listed, card_orders
 from ..record import Exchange, Json, Spell
 from .honest import FIRST, MATCH, SECOND, SESSION, runs, served, totals
 from .test_judge import Planting
@@ -154,3 +154,10 @@ class Degraded(Planting):
         self.assertEqual(marked, [False, True, False])
         self.assertEqual(as_listed(two, [two, other]), two)
         self.assertIn("second_yellow", as_listed(one, [one, two | {"time": 4}]))
+        self.assertNotIn("second_yellow", as_listed(one, [one, two | {"time": 4}], "seq"))
+
+    def test_yellow_cards_may_count_in_either_order_only_while_the_origins_differ(self) -> None:
+        spells = [Spell("old_origins", "origin0", 0, 100), Spell("old_origins", "origin1", 0, 200)]
+        orders = [card_orders(spells, sent, sent + 10) for sent in (50, 95, 195, 201)]
+        self.assertEqual(orders, [("seq",), ("time", "seq"), ("time", "seq"), ("time",)])
+        self.assertEqual(card_orders([], 50, 60), ("time",))
