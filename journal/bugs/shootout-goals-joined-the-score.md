@@ -10,8 +10,17 @@ In the last case those goals leave the score when it comes.
 
 **Options.** Refusing such a goal with 400 would hold up the whole feed at the worst moment. It would also need the match's state where events are checked, which has none.
 
-**What remains.** A feed that never says `shootout` cannot be told from one with late goals. The best guess would take a goal that is stamped after extra time's `full_time` for a kick. But a missed winner that is then entered by hand has the same events, and the result would be a draw.
-An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score. `football.known_issue_a_kick_joins_the_score_until_somebody_sends_shootout` shows both.
+**A feed that never says `shootout`.** Its kicks still joined the score. Only kicks can follow the `full_time` that ends extra time, so the shoot-out now begins there, once two goals or kicks are stamped after it.
+
+| Rule | Verdict |
+|---|---|
+| The first such goal begins it | A missed winner that is entered by hand has the same events, and the result would be a draw. |
+| Any two such goals | Corrections are often stamped when they are sent, so two changed scorers would begin a shoot-out. |
+| Two, less amendments, and less the goals that have been retracted or deleted since | Chosen. It is wrong only if the score at the whistle lacked two goals, and both are then entered with the wrong time. |
+| The same after the 90 minutes | A feed that names no periods of extra time would lose those goals. |
+
+**What remains.** The first kick is in the score until the second, or until a miss is reported: `after_extra_time.known_issue_the_first_kick…`. If nothing marks the end of play either, kicks are the same events as goals in added time.
+An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score.
 A feed that reports no misses shows only the kicks that were scored.
 
-**Tests.** "a_goal_in_the_shootout_is_a_scored_kick" and the next, in `tests/overlay/football_test.cpp`.
+**Tests.** "a_goal_in_the_shootout_is_a_scored_kick" and `after_extra_time.*`, in `tests/overlay/football_test.cpp`.

@@ -298,19 +298,91 @@ TEST_F(football, a_goal_in_the_shootout_is_a_scored_kick) {
   EXPECT_EQ(figures_of("player:h9")["goals"], 0);
 }
 
-/// A winner in extra time that is entered by hand after the whistle is the same two events.
-TEST_F(football, known_issue_a_kick_joins_the_score_until_somebody_sends_shootout) {
-  period("extra_second");
-  now_ms += 900'000;
-  period("full_time");
-  now_ms += 300'000;
+struct after_extra_time : football {
+  after_extra_time() {
+    period("extra_second");
+    now_ms += 600'000;
+    home_goal = goal("home", "h9");
+    away_goal = goal("away", "a4");
+    now_ms += 300'000;
+    period("full_time");
+    whistle_ms = now_ms;
+    now_ms += 300'000;
+  }
+  /// As "1-1", or "1-1 (4-3)".
+  std::string result() {
+    folded = match_tracker::restore(folded.snapshot()).value();
+    const json shown = next();
+    const auto text = [](const json& score) {
+      return fmt::format("{}-{}", score["home"].dump(), score["away"].dump());
+    };
+    return text(shown["score"]) + (shown.contains("shootout") ? " (" + text(shown["shootout"]) + ")" : "");
+  }
+
+  std::uint64_t home_goal = 0;
+  std::uint64_t away_goal = 0;
+  millis whistle_ms = 0;
+};
+
+TEST_F(after_extra_time, goals_are_kicks_although_nobody_sends_shootout) {
   goal("home", "h9");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next()["score"]["home"], 0), "");
-  report(R"("type":"period","period":"shootout")", 60'000);
-  EXPECT_EQ(next()["score"]["home"], 0);
+  goal("away", "a4");
+  EXPECT_EQ(result(), "1-1 (1-1)");
+  retract(goal("home", "h7"));
+  const std::uint64_t winner = goal("home", "h7");
+  period("full_time");
+  report(fmt::format(R"("type":"goal","team":"home","player":"h8","amends":{})", winner));
+  EXPECT_EQ(result(), "1-1 (2-1)");
+  EXPECT_EQ(figures_of("player:h9")["goals"], 1);
 }
 
-/// So are two goals of one player within a minute.
+TEST_F(after_extra_time, a_miss_shows_that_a_goal_was_a_kick) {
+  goal("home", "h9");
+  kick("away", false);
+  EXPECT_EQ(result(), "1-1 (1-0)");
+}
+
+TEST_F(after_extra_time, corrections_and_late_reports_are_no_shootout) {
+  goal("home", "h2", 400'000);
+  goal("away", "a2", 350'000);
+  EXPECT_EQ(result(), "2-2");
+  for (const auto& [seq, team] : {std::pair(home_goal, "home"), std::pair(away_goal, "away")}) {
+    report(fmt::format(R"("type":"goal","team":"{}","player":"x","amends":{})", team, seq));
+  }
+  EXPECT_EQ(result(), "2-2");
+  retract(home_goal);
+  report(fmt::format(R"("type":"deleted","amends":{})", away_goal));
+  goal("home", "h7");
+  goal("away", "a7");
+  EXPECT_EQ(result(), "2-2");
+  goal("home", "h5");
+  EXPECT_EQ(result(), "3-2") << "a winner that was missed, and is entered by hand";
+}
+
+TEST_F(after_extra_time, a_whistle_that_came_too_soon_is_undone_by_the_next_period) {
+  goal("home", "h9");
+  goal("away", "a4");
+  add(whistle_ms + 1, R"("type":"period","period":"extra_second")");
+  EXPECT_EQ(result(), "2-2");
+}
+
+/// A winner that is entered by hand after the whistle is the same events.
+TEST_F(after_extra_time, known_issue_the_first_kick_is_in_the_score_until_the_second) {
+  goal("home", "h9");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result(), "1-1 (1-0)"), "");
+  report(R"("type":"period","period":"shootout")", 60'000);
+  EXPECT_EQ(result(), "1-1 (1-0)");
+}
+
+TEST_F(football, goals_after_the_ninety_minutes_are_not_taken_for_kicks) {
+  period("second_half");
+  period("full_time");
+  goal("home", "h9");
+  goal("home", "h7");
+  EXPECT_EQ(next()["score"]["home"], 2) << "the feed may not name the periods of extra time";
+}
+
+/// Two goals of one player within a minute are the same events.
 TEST_F(football, known_issue_a_goal_that_is_sent_by_hand_and_by_the_supplier_counts_twice) {
   goal("home", "h9");
   goal("home", "h9", 55'000);

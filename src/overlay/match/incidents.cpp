@@ -104,6 +104,31 @@ void refile(match_state& state, incident_list& from, incident::kind type) {
             [](const incident* a, const incident* b) { return a->seq() < b->seq(); });
 }
 
+/// How many goals and kicks are stamped between these moments, beyond those that may correct earlier ones.
+std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optional<moment> end) {
+  std::ptrdiff_t attempts = 0;
+  for (const incident& each : in_time_order({state.mutable_incidents(), state.mutable_kicks()})) {
+    const bool is_later = moment_of(each) > whistle && (!end || moment_of(each) < *end);
+    if (each.type() == incident::retract) {
+      attempts -= is_later || (each.seq() > whistle.second && each.ref() < whistle.second) ? 1 : 0;
+    } else if (each.type() != incident::card && is_later) {
+      attempts += each.revisions().empty() || first_seq(each) > whistle.second ? 1 : 0;
+    }
+  }
+  return attempts - std::ranges::count_if(state.amendments(), [&](const amendment& each) {
+           return each.seq() > whistle.second && each.of_incident() != 0 &&
+                  each.of_incident() < whistle.second && find_incident(state, each.of_incident()) == nullptr;
+         });
+}
+
+/// A feed need not say that the shoot-out has begun, since only kicks can follow extra time. But one goal
+/// alone may be a winner that was entered after the whistle.
+std::optional<moment> kicks_begin(match_state& state) {
+  const std::optional<moment> stated = shootout_start(state);
+  const std::optional<moment> whistle = end_of_extra_time(state);
+  return whistle && attempts_between(state, *whistle, stated) > 1 ? whistle : stated;
+}
+
 /// Many feeds report a scored kick of the shoot-out as a goal.
 void mark_shootout(match_state& state, moment start) {
   for (incident& each : *state.mutable_incidents()) {
@@ -241,7 +266,7 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
 }
 
 void derive_from_incidents(match_state& state) {
-  if (const std::optional<moment> start = shootout_start(state)) {
+  if (const std::optional<moment> start = kicks_begin(state)) {
     mark_shootout(state, *start);
   }
   for_each_retraction(state, cancel);

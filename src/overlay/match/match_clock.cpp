@@ -113,6 +113,17 @@ std::optional<moment> shootout_start(const match_state& state) {
   return moment{began_ms, first == state.periods().end() ? 0 : first->seq()};
 }
 
+std::optional<moment> end_of_extra_time(const match_state& state) {
+  const auto& periods = state.periods();
+  const auto played = std::find_if(periods.rbegin(), periods.rend(),
+                                   [](const period_state& each) { return rule_of(each.name()).running; });
+  if (played == periods.rend() || played == periods.rbegin() ||
+      played->name() != period_state::extra_second || played.base()->name() != period_state::full_time) {
+    return std::nullopt;
+  }
+  return start_of(*played.base());
+}
+
 bool in_play(const match_state& state) {
   return !state.has_period() || rule_of(state.period().name()).running;
 }

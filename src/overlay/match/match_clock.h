@@ -26,6 +26,8 @@ void list_present_period(match_state& state);
 bool in_play(const match_state& state);
 /// Of the shoot-out that is running, or that ended the match.
 std::optional<moment> shootout_start(const match_state& state);
+/// The `full_time` that ended extra time, unless play has begun again since.
+std::optional<moment> end_of_extra_time(const match_state& state);
 
 /// Whole seconds, at a segment's own time.
 std::int64_t clock_s(const period_state& period, millis time_ms);
