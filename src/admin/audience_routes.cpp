@@ -13,15 +13,18 @@ using util::json;
 
 constexpr std::size_t max_cuts = 64;
 
-/// With those of `member`, `country` and `language` that are known.
-json with_viewer(json shown, const model::catalogue& choices, const sessions::viewer_profile& viewer) {
+/// With those of `member`, `country` and `language` that are known. An erasure's blank reads as the first
+/// language, which is true only if the session had a profile before, as one with any count has.
+json with_viewer(json shown, const model::catalogue& choices, const sessions::viewer_profile& viewer,
+                 bool has_counts = false) {
   if (viewer.known_member() != 0) {
     shown["member"] = member_text(viewer.member);
   }
   if (viewer.country.known()) {
     shown["country"] = viewer.country.text();
   }
-  if (!viewer.empty() && viewer.language < choices.languages_size()) {
+  const bool is_blank = viewer == sessions::viewer_profile{sessions::erased_member} && !has_counts;
+  if (!viewer.empty() && !is_blank && viewer.language < choices.languages_size()) {
     shown["language"] = choices.languages(viewer.language);
   }
   return shown;
@@ -31,7 +34,8 @@ json sessions_json(const model::catalogue& choices, const std::vector<sessions::
   json listed = json::array();
   for (const sessions::audience_entry& each : entries) {
     json& shown =
-        listed.emplace_back(with_viewer({{"session", session_text(each.session)}}, choices, each.viewer));
+        listed.emplace_back(with_viewer({{"session", session_text(each.session)}}, choices, each.viewer,
+                                        !each.impressions.empty() || !each.delivered.empty()));
     shown["ended"] = each.ended;
     if (!each.impressions.empty()) {
       shown["impressions"] = each.impressions;

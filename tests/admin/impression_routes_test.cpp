@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "admin/audience_routes.h"
 #include "sessions/model/receipt_window.h"
 #include "support/recorded_reply.h"
 #include "util/json.h"
@@ -47,6 +48,27 @@ TEST(ImpressionRoutes, AMatchWithAdsReportsDeliveriesWhateverItsCompositor) {
   testing::recorded_reply reply;
   serve_impressions(accounts, match, 1, 0, {.with_deliveries = true}, {reply, 0});
   EXPECT_TRUE(util::json::parse(reply.body).contains("delivered"));
+}
+
+TEST(ImpressionRoutes, ASessionThatWasErasedBeforeItsFirstVideoHasNoLanguage) {
+  struct erased_accounts final : accounts_without_totals {
+    void audience_of(match_id, sessions::bill_id, const sessions::audience_query&, std::uint64_t,
+                     std::function<void(std::optional<sessions::audience_page>)> done) override {
+      done(sessions::audience_page{{{.viewer = {sessions::erased_member}},
+                                    {.viewer = {sessions::erased_member}, .impressions = {1}},
+                                    {.viewer = {.member = sessions::erased_member, .language = 1}}}});
+    }
+  } accounts;
+  model::match_info match;
+  match.mutable_choices()->add_languages("en");
+  match.mutable_choices()->add_languages("sv");
+  std::string languages;
+  read_audience(accounts, match, {}, {}, [&](const std::optional<util::json>& page) {
+    for (const util::json& session : page.value().at("sessions")) {
+      languages += session.value("language", "none") + " ";
+    }
+  });
+  EXPECT_EQ(languages, "none en sv ");
 }
 
 TEST(ImpressionRoutes, ASessionIsReadWithoutTotalsOnlyWhileItsMatchCannotHaveABill) {

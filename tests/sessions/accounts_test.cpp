@@ -371,6 +371,32 @@ TEST_F(Accounts, AProfileThatIsStoredAfterAnErasureNamesNobodyButALaterJoinDoes)
   EXPECT_EQ(found.value().front().session, later);
 }
 
+TEST_F(Accounts, APostedReceiptSaysWhoWatchedThoughTheEdgeThatSentTheVideoNeverDid) {
+  sessions::accounts& accounts = at(outsider()).impressions();
+  viewer.member = 7;
+  viewer.located = {{'S', 'E'}};
+  viewer.first_choice.language = 2;
+  const auto profile = [&] {
+    return await<std::optional<sessions::viewer_profile>>(
+        [&](const auto& done) { accounts.viewer_of(match, viewer.session, done); });
+  };
+  for (const bool home_has_lease : {false, true}) {
+    for (const node_id poster : {home, replicas[1], outsider()}) {
+      viewer.session.random += 1000;
+      if (home_has_lease) {
+        at(home).attach({.session = viewer.session, .match = match}, true);
+        world.run_for(1500);
+      }
+      ASSERT_TRUE(record(poster, {5, 0, 0}));
+      EXPECT_EQ(profile(), (sessions::viewer_profile{7, viewer.located, 2})) << home_has_lease << poster;
+    }
+  }
+  ASSERT_TRUE(await<std::optional<std::size_t>>(
+      [&](const auto& done) { accounts.erase_member(match, {1}, 7, 1, done); }));
+  post(outsider(), {5, 0, 0});
+  EXPECT_EQ(profile(), (sessions::viewer_profile{sessions::erased_member, viewer.located, 2}));
+}
+
 TEST_F(Accounts, AConfirmedRevocationIsInTheMapThoughItsNodeDiesAtOnce) {
   ASSERT_TRUE(
       await<bool>([&](const auto& done) { at(home).impressions().revoke(match, viewer.session, done); }));

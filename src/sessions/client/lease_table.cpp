@@ -64,6 +64,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.balloted_serial = 0;
   taken.urgent = false;
   taken.shared_until_ms = 0;
+  taken.described = false;
   taken.untold = {};
   taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;

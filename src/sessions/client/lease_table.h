@@ -42,7 +42,10 @@ class lease_table {
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
-  void describe(lease_id lease, const viewer_profile& viewer) { slots_[lease].untold = viewer; }
+  void describe(lease_id lease, const viewer_profile& viewer) {
+    slots_[lease].untold = viewer;
+    slots_[lease].described = !viewer.empty();
+  }
   void note_fetch(lease_id lease);
   void note_draw(lease_id lease, segment_number number, std::uint32_t copies);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
@@ -72,7 +75,7 @@ class lease_table {
   /// Queues the runs for a round that leaves within posted_wait_ms(). False if the session has no lease here.
   /// Otherwise `done` may be told later whether all are confirmed.
   bool post(match_id match, shard_id shard, const session_key& key, const run_list& runs,
-            std::function<void(bool)> done);
+            const viewer_profile& viewer, std::function<void(bool)> done);
   /// The more viewers there are, the likelier it is that others will share the round.
   [[nodiscard]] millis posted_wait_ms() const;
 
@@ -151,6 +154,7 @@ class lease_table {
     bool urgent = false;                             // it is among its group's
     bool ended = false;
     bool preferences_lost = false;
+    bool described = false;
     viewer_profile untold;  // until a read quorum has answered a round that carried it
   };
   /// One batch on its way. The records that carry acknowledgements come first.

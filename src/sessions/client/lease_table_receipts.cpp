@@ -71,11 +71,14 @@ void lease_table::take_confirmed(lease_id lease, std::vector<segment_number>& ou
 }
 
 bool lease_table::post(match_id match, shard_id shard, const session_key& key, const run_list& runs,
-                       std::function<void(bool)> done) {
+                       const viewer_profile& viewer, std::function<void(bool)> done) {
   const millis now_ms = clock_.now_ms();
   for (const lease_id lease : leases_of(match, shard, key)) {
     if (!leased(lease, now_ms)) {
       continue;
+    }
+    if (!slots_[lease].described) {
+      describe(lease, viewer);
     }
     const segment_number last = runs.empty() ? 0 : runs.back().last;
     group& waiting = *slots_[lease].in;

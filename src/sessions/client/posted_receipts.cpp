@@ -1,5 +1,6 @@
 #include "sessions/client/posted_receipts.h"
 
+#include "cluster/features.h"
 #include "sessions/client/batches.h"
 
 namespace touchline::sessions {
@@ -25,11 +26,16 @@ void posted_receipts::record(const session_claims& session, std::vector<impressi
   const std::uint64_t id = ++last_id_;
   posting& posted = open_.try_emplace(id, clock_).first->second;
   posted.session = session;
+  if (session.member != 0 && view_.all_nodes_have(cluster::feature::sponsorship)) {
+    posted.viewer = {session.member, session.country.known() ? session.country : session.located,
+                     session.first_choice.language};
+  }
   posted.seen = std::move(seen);
   posted.done = std::move(done);
-  const bool riding = leases_.post(session.match, session.session.shard, session_key::of(session.session),
-                                   runs, std::bind_front(&posted_receipts::conclude, this, id, true)) ||
-                      send_home(id, runs);
+  const bool riding =
+      leases_.post(session.match, session.session.shard, session_key::of(session.session), runs,
+                   posted.viewer, std::bind_front(&posted_receipts::conclude, this, id, true)) ||
+      send_home(id, runs);
   if (riding) {
     posted.timeout.once(leases_.posted_wait_ms() + confirm_within_ms,
                         [this, id] { conclude(id, true, false); });
@@ -53,7 +59,8 @@ bool posted_receipts::send_home(std::uint64_t id, const run_list& runs) {
   wire::request request;
   request.set_id(posted.reply_to->id());
   request.set_shard(session.shard);
-  *request.mutable_posted() = batch_of(posted.session.match, session, {.runs = runs});
+  *request.mutable_posted() = batch_of(posted.session.match, session,
+                                       {.runs = runs, .control = control_ref({.viewer = posted.viewer})});
   channel_.send(entry->home(), request);
   return true;
 }
@@ -66,8 +73,8 @@ void posted_receipts::take_from_peer(node_id from, const wire::request& request)
     channel_.send(from, std::move(sent));
   };
   record_reader reader(request.posted().records());
-  if (!reader.next() ||
-      !leases_.post(request.posted().match(), request.shard(), reader.key(), reader.value().runs, answer)) {
+  if (!reader.next() || !leases_.post(request.posted().match(), request.shard(), reader.key(),
+                                      reader.value().runs, reader.value().control->viewer, answer)) {
     channel_.send(from, reply_to(request));
   }
 }
@@ -76,7 +83,8 @@ void posted_receipts::conclude(std::uint64_t id, bool was_sent, bool confirmed) 
   if (auto ended = open_.extract(id); ended && confirmed) {
     ended.mapped().done({outcome::confirmed, std::move(ended.mapped().seen)});
   } else if (ended) {
-    alone_.record(ended.mapped().session, ended.mapped().seen, was_sent, std::move(ended.mapped().done));
+    alone_.record(ended.mapped().session, ended.mapped().viewer, ended.mapped().seen, was_sent,
+                  std::move(ended.mapped().done));
   }
 }
 

@@ -25,6 +25,7 @@ class posted_receipts {
     explicit posting(util::scheduler& clock) : timeout(clock) {}
 
     session_claims session;
+    viewer_profile viewer;  // the edge that sent the video may have died before it could tell the replicas
     std::vector<impression> seen;
     receipts_callback done;
     std::optional<rpc_channel::address> reply_to;

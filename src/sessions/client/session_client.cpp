@@ -63,8 +63,13 @@ struct pending_end {
 /// if any replica took it in time, since repair would count that one anyway.
 class posting : public std::enable_shared_from_this<posting> {
  public:
-  posting(quorum_client& quorum, session_claims session, std::vector<impression> seen, receipts_callback done)
-      : quorum_(quorum), session_(std::move(session)), seen_(std::move(seen)), done_(std::move(done)) {}
+  posting(quorum_client& quorum, session_claims session, const viewer_profile& viewer,
+          std::vector<impression> seen, receipts_callback done)
+      : quorum_(quorum),
+        session_(std::move(session)),
+        viewer_(viewer),
+        seen_(std::move(seen)),
+        done_(std::move(done)) {}
 
   void start(bool was_sent, bool keeps_floors) {
     was_sent_ = was_sent;
@@ -87,9 +92,11 @@ class posting : public std::enable_shared_from_this<posting> {
   [[nodiscard]] bool is_before_end(const impression& seen) const { return seen.segment < ended_from_; }
 
   [[nodiscard]] wire::batch write_of(run_list runs) const {
-    wire::batch batch =
-        batch_of(session_.match, session_.session,
-                 {.runs = std::move(runs), .control = control_ref({.ended_from = ended_from_})});
+    // The URL of an ended session must not bring back a member who has been erased.
+    const viewer_profile told = ended_from_ == never_ended ? viewer_ : viewer_profile{};
+    wire::batch batch = batch_of(
+        session_.match, session_.session,
+        {.runs = std::move(runs), .control = control_ref({.ended_from = ended_from_, .viewer = told})});
     batch.set_flush(wire::flush_now);
     return batch;
   }
@@ -155,6 +162,7 @@ class posting : public std::enable_shared_from_this<posting> {
 
   quorum_client& quorum_;
   session_claims session_;
+  viewer_profile viewer_;
   std::vector<impression> seen_;
   receipts_callback done_;
   segment_number ended_from_ = never_ended;
@@ -192,11 +200,10 @@ void session_client::read(const session_claims& session, preferences_callback do
        }});
 }
 
-/// Any other edge got its lease from a read quorum, which meets this one. A replica that does not name even
-/// this edge has no memory to go by.
-void session_client::record(const session_claims& session, const std::vector<impression>& seen, bool was_sent,
-                            receipts_callback done) {
-  std::make_shared<posting>(quorum_, session, seen, std::move(done))->start(was_sent, keeps_floors_());
+void session_client::record(const session_claims& session, const viewer_profile& viewer,
+                            const std::vector<impression>& seen, bool was_sent, receipts_callback done) {
+  std::make_shared<posting>(quorum_, session, viewer, seen, std::move(done))
+      ->start(was_sent, keeps_floors_());
 }
 
 void session_client::end(match_id match, session_id session, segment_number from,

@@ -20,8 +20,8 @@ class session_client {
   /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
   /// would take them, and repair would spread what the majority had refused. `was_sent` says that this
   /// request may have put them into a round already.
-  void record(const session_claims& session, const std::vector<impression>& seen, bool was_sent,
-              receipts_callback done);
+  void record(const session_claims& session, const viewer_profile& viewer,
+              const std::vector<impression>& seen, bool was_sent, receipts_callback done);
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done);
   void runs_of(match_id match, bill_id bill, session_id session,
