@@ -15,8 +15,7 @@ treats every shard as emptied until it has recovered it.
 confirmed map excuses it. Excusing none was tried, and left a newcomer that was slow to found its shards looking like a lost disk
 (`Invariant.AShardWhoseMajorityHasItsDataIsAlwaysBroughtBack`, seed 11).
 
-**Cost.** Corruption that most of a shard's replicas find as they start voids the totals that are not final, since nothing can show that the salvage saved everything. [A running edge can tell](harmless-corruption-voided-the-totals.md).
-A checksum of all rows, kept in each commit, could show it. That was not built: each overwrite and deletion would have to read the old row, and it helps only when the damage touches no row at most replicas. `LostDisks.KnownIssueHarmlessCorruption…` is expected to fail.
+**Cost.** At first any corruption voided the totals, if most of a shard's replicas had it. An edge can now [tell when it has lost nothing](harmless-corruption-voided-the-totals.md).
 
 **A corrupt log.** The tester of this fix, a model, flipped a bit in `ledger.db-wal` at two crashed edges of three. SQLite takes a bad frame for the end of its log, and
 drops the commits from there on with no error. A confirmed choice and an impression were gone, and all was healthy.

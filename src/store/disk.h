@@ -27,7 +27,7 @@ struct edit {
 enum class health : std::uint8_t {
   good,
   failed,   // the operation did not happen (the disk is full, say), and nothing stored was lost
-  damaged,  // it did not happen, and some of what was stored is gone; the rest is usable again
+  damaged,  // it did not happen, and some of what was stored may be gone; the rest is usable again
 };
 
 struct outcome {
@@ -35,7 +35,8 @@ struct outcome {
   std::string cause;
 };
 
-/// A damaged disk has this key until its owner erases it, so that a crash cannot hide the damage.
+/// A damaged disk has this key until its owner erases it, so that a crash cannot hide the damage. One that is
+/// sure to have lost nothing does not get it.
 constexpr const char* damage_key = "!damaged";
 
 enum class fetch : std::uint8_t { keys, values };

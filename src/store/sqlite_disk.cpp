@@ -189,11 +189,13 @@ class sqlite_disk final : public disk {
     fs::path aside = path_;
     try {
       aside = unused_damaged_name(path_);
+      const std::uint64_t confirmed = read_commit_count(count_path());
       move_to(aside);
       sqlite_file fresh(path_);
       fresh.set_owner(claim_.label);
-      sqlite_file(aside).salvage_into(fresh);
-      return fmt::format("copied what is intact, and kept the file as {}", aside.string());
+      const bool whole = sqlite_file(aside).salvage_into(fresh, confirmed);
+      return fmt::format("copied {}, and kept the file as {}", whole ? "every row" : "what is intact",
+                         aside.string());
     } catch (const std::runtime_error& error) {
       return fmt::format("nothing could be copied from {}: {}", aside.string(), error.what());
     }

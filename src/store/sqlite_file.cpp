@@ -18,6 +18,7 @@ constexpr int format_version = 3;
 constexpr std::string_view items_columns = "(key BLOB PRIMARY KEY, checksum, value)";
 constexpr std::string_view owner_columns = "(label)";
 constexpr std::string_view commits_columns = "(count)";
+constexpr std::string_view digest_columns = "(sum)";
 
 std::int64_t checksum(std::string_view key, std::string_view value) {
   return static_cast<std::int64_t>(util::stable_hash(value, util::stable_hash(key)));
@@ -106,7 +107,7 @@ sqlite_file::sqlite_file(const std::filesystem::path& path) {
   }
   check_schema();
   put_ = prepare("INSERT OR REPLACE INTO items VALUES (?1, ?2, ?3)");
-  erase_ = prepare("DELETE FROM items WHERE key >= ?1 AND key < ?2");
+  erase_ = prepare("DELETE FROM items WHERE key >= ?1 AND key < ?2 RETURNING checksum");
 }
 
 int sqlite_file::pragma(const char* sql) {
@@ -117,10 +118,11 @@ int sqlite_file::pragma(const char* sql) {
 /// Every known format defines its tables in the same words.
 void sqlite_file::check_schema() {
   const statement query =
-      prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner', 'commits')");
+      prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner', 'commits', 'digest')");
   while (step(query)) {
     if (const std::string sql = column(query.get(), 0);
-        !sql.ends_with(items_columns) && !sql.ends_with(owner_columns) && !sql.ends_with(commits_columns)) {
+        !sql.ends_with(items_columns) && !sql.ends_with(owner_columns) && !sql.ends_with(commits_columns) &&
+        !sql.ends_with(digest_columns)) {
       throw file_error("a table's definition has been altered", true);
     }
   }
@@ -132,23 +134,44 @@ bool sqlite_file::has_table(std::string_view name) {
 
 std::uint64_t sqlite_file::commit(std::span<const edit> edits) {
   const std::uint64_t count = commits() + 1;
-  execute(fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS commits {}; DELETE FROM commits;"
-                      "INSERT INTO commits VALUES ({})",
-                      commits_columns, count)
-              .c_str());
+  const std::optional<std::int64_t> before = number_in("digest");
+  std::uint64_t digest = before ? *before : digest_of_rows();
+  execute("BEGIN");
   for (const edit& change : edits) {
-    apply(change);
+    digest += apply(change);
   }
-  execute("COMMIT");
+  execute(fmt::format("CREATE TABLE IF NOT EXISTS commits {}; DELETE FROM commits;"
+                      "INSERT INTO commits VALUES ({});"
+                      "CREATE TABLE IF NOT EXISTS digest {}; DELETE FROM digest;"
+                      "INSERT INTO digest VALUES ({}); COMMIT",
+                      commits_columns, count, digest_columns, static_cast<std::int64_t>(digest))
+              .c_str());
   return count;
 }
 
 std::uint64_t sqlite_file::commits() {
-  if (!has_table("commits")) {
-    return 0;
+  return std::max<std::int64_t>(0, number_in("commits").value_or(0));
+}
+
+std::optional<std::int64_t> sqlite_file::number_in(std::string_view table) {
+  if (!has_table(table)) {
+    return std::nullopt;
   }
-  const statement query = prepare("SELECT count FROM commits");
-  return step(query) ? std::max<std::int64_t>(0, sqlite3_column_int64(query.get(), 0)) : 0;
+  const statement query = prepare(fmt::format("SELECT * FROM {}", table).c_str());
+  return step(query) ? std::optional(sqlite3_column_int64(query.get(), 0)) : std::nullopt;
+}
+
+std::uint64_t sqlite_file::sum_of(const statement& query) {
+  std::uint64_t sum = 0;
+  while (step(query)) {
+    sum += sqlite3_column_int64(query.get(), 0);
+  }
+  check(sqlite3_reset(query.get()));
+  return sum;
+}
+
+std::uint64_t sqlite_file::digest_of_rows() {
+  return sum_of(prepare("SELECT checksum FROM items"));
 }
 
 std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
@@ -167,7 +190,23 @@ std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
     }
     items.push_back(std::move(*found));
   }
+  check_index_entry(prefix, "key < ?1 ORDER BY key DESC LIMIT 1");
+  check_index_entry(prefix, fmt::format("key >= ?1 ORDER BY key LIMIT 1 OFFSET {}", items.size()));
   return items;
+}
+
+/// The index has no checksums. A key that is corrupt there can make a scan begin late or end early, and it is
+/// then the entry just outside the scan.
+void sqlite_file::check_index_entry(std::string_view key, std::string_view which) {
+  const statement query =
+      prepare(fmt::format("SELECT 1 FROM (SELECT rowid AS place, key AS indexed_key FROM items WHERE {}) "
+                          "WHERE indexed_key IS NOT (SELECT key FROM items WHERE rowid = place)",
+                          which)
+                  .c_str());
+  bind(query, 1, key);
+  if (step(query)) {
+    throw file_error("a key does not match its index", true);
+  }
 }
 
 void sqlite_file::verify() {
@@ -207,9 +246,8 @@ void sqlite_file::copy_to(const std::filesystem::path& path) {
   step(copy);
 }
 
-void sqlite_file::salvage_into(sqlite_file& fresh) {
+bool sqlite_file::salvage_into(sqlite_file& fresh, std::uint64_t confirmed) {
   fresh.execute("BEGIN");
-  fresh.apply({edit::action::put, damage_key, ""});
   // A broken page ends a scan, so one is made from each end.
   for (const char* sql : {"SELECT key, checksum, value FROM items ORDER BY rowid",
                           "SELECT key, checksum, value FROM items ORDER BY rowid DESC"}) {
@@ -220,7 +258,21 @@ void sqlite_file::salvage_into(sqlite_file& fresh) {
       }
     }
   }
+  const bool whole = was_copied_whole(fresh, confirmed);
+  if (!whole) {
+    fresh.apply({edit::action::put, damage_key, ""});
+  }
   fresh.execute("COMMIT");
+  return whole;
+}
+
+bool sqlite_file::was_copied_whole(sqlite_file& fresh, std::uint64_t confirmed) {
+  const auto copied = static_cast<std::int64_t>(fresh.digest_of_rows());
+  try {
+    return number_in("digest") == copied && commits() >= confirmed && owner() == fresh.owner();
+  } catch (const file_error&) {
+    return false;
+  }
 }
 
 void sqlite_file::check(int code) const {
@@ -254,29 +306,27 @@ bool sqlite_file::step(const statement& query) {
   return code == SQLITE_ROW;
 }
 
-void sqlite_file::apply(const edit& change) {
-  switch (change.does) {
-    case edit::action::put:
-      bind(put_, 1, change.key);
-      check(sqlite3_bind_int64(put_.get(), 2, checksum(change.key, change.value)));
-      bind(put_, 3, change.value);
-      step(put_);
-      check(sqlite3_reset(put_.get()));
-      break;
-    case edit::action::erase_prefix:
-      erase(change.key, end_of(change.key));
-      break;
-    case edit::action::erase_below:
-      erase(std::string_view(change.key).substr(0, 1), change.key);
-      break;
+std::uint64_t sqlite_file::apply(const edit& change) {
+  if (change.does == edit::action::erase_prefix) {
+    return erase(change.key, end_of(change.key));
   }
+  if (change.does == edit::action::erase_below) {
+    return erase(std::string_view(change.key).substr(0, 1), change.key);
+  }
+  const std::uint64_t replaced = erase(change.key, change.key + '\0');
+  const std::int64_t added = checksum(change.key, change.value);
+  bind(put_, 1, change.key);
+  check(sqlite3_bind_int64(put_.get(), 2, added));
+  bind(put_, 3, change.value);
+  step(put_);
+  check(sqlite3_reset(put_.get()));
+  return replaced + added;
 }
 
-void sqlite_file::erase(std::string_view from, std::string_view below) {
+std::uint64_t sqlite_file::erase(std::string_view from, std::string_view below) {
   bind(erase_, 1, from);
   bind(erase_, 2, below);
-  step(erase_);
-  check(sqlite3_reset(erase_.get()));
+  return -sum_of(erase_);
 }
 
 }  // namespace touchline::store

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string_view>
@@ -46,8 +47,10 @@ class sqlite_file {
   bool empty();
   /// Replaces the file at `path`.
   void copy_to(const std::filesystem::path& path);
-  /// Copies whatever is still intact, adds `damage_key`, and never fails on account of this file.
-  void salvage_into(sqlite_file& fresh);
+  /// Copies whatever is still intact, and never fails on account of this file. It adds `damage_key` unless
+  /// the copy has the same owner and exactly the rows of the last commit, and that is at least the
+  /// `confirmed` one. Returns whether it is so whole.
+  bool salvage_into(sqlite_file& fresh, std::uint64_t confirmed = 0);
 
  private:
   struct closer {
@@ -59,14 +62,22 @@ class sqlite_file {
   void open(const char* name, int flags);
   int pragma(const char* sql);
   void check_schema();
+  void check_index_entry(std::string_view key, std::string_view which);
   bool has_table(std::string_view name);
   void check(int code) const;
   void execute(const char* sql);
   statement prepare(const char* sql);
   void bind(const statement& query, int place, std::string_view bytes);
   bool step(const statement& query);
-  void apply(const edit& change);
-  void erase(std::string_view from, std::string_view below);
+  /// The one value of a table, or nothing.
+  std::optional<std::int64_t> number_in(std::string_view table);
+  /// Runs a query that gives checksums.
+  std::uint64_t sum_of(const statement& query);
+  std::uint64_t digest_of_rows();
+  bool was_copied_whole(sqlite_file& fresh, std::uint64_t confirmed);
+  /// These two return what they add to the digest, which is the sum of all rows' checksums.
+  std::uint64_t apply(const edit& change);
+  std::uint64_t erase(std::string_view from, std::string_view below);
 
   std::unique_ptr<sqlite3, closer> database_;
   statement put_;

@@ -21,7 +21,8 @@ struct disk_media {
   std::size_t backups_kept = 6;
   millis latency_ms = 3;
   bool full = false;
-  bool damaged = false;  // the next operation finds out
+  bool damaged = false;         // the next operation finds out
+  bool salvaged_whole = false;  // and shows that the damage took nothing
   std::uint64_t commits = 0;
 
   void apply(const store::edit& change) {
@@ -112,7 +113,9 @@ class fake_disk final : public store::disk {
   }
   store::outcome outcome_now(bool refused) {
     if (std::exchange(media_.damaged, false)) {
-      media_.stored[store::damage_key] = "";
+      if (!media_.salvaged_whole) {
+        media_.stored[store::damage_key] = "";
+      }
       return {store::health::damaged, "simulated corruption"};
     }
     return refused ? store::outcome{store::health::failed, "simulated full disk"} : store::outcome{};

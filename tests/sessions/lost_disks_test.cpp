@@ -269,16 +269,17 @@ TEST_F(LostDisks, CorruptionOfWhatRunningEdgesHaveInMemoryIsNoLoss) {
   EXPECT_EQ(totals(outsider()), counts{2});
 }
 
-TEST_F(LostDisks, KnownIssueHarmlessCorruptionThatMostFindAsTheyStartVoidsTheTotals) {
+TEST_F(LostDisks, HarmlessCorruptionThatEdgesFindAsTheyStartIsNoLoss) {
   ASSERT_TRUE(record(home, {4, 0, 0}));
   world.run_for(1000);
   kill_replicas();
   for (const node_id node : replicas) {
-    cluster[node].media.damaged = true;
+    cluster[node].media.damaged = cluster[node].media.salvaged_whole = true;
   }
   start_replicas();
   world.run_for(10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost(), std::nullopt), "");
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{1});
 }
 
 TEST_F(LostDisks, CorruptionThatABackupFindsIsMendedWithoutWaitingForAWrite) {

@@ -114,6 +114,79 @@ TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
   EXPECT_TRUE(exists(path.parent_path() / "test.db.damaged"));
 }
 
+/// A file whose values are all intact, and whose index of keys is not.
+class SqliteDiskWithABrokenIndex : public SqliteDisk {
+ protected:
+  SqliteDiskWithABrokenIndex() {
+    commit({{action::put, "a", "old"}, {action::put, "b", "second value"}, {action::put, "c1", "x"}});
+    commit({{action::put, "a", "first value"}, {action::erase_prefix, "c"}});
+  }
+  std::string break_index_and_read() {
+    constexpr std::size_t page_bytes = 8192;
+    std::string bytes = util::read_file(path);
+    bytes.at(2 * page_bytes) ^= 1;
+    util::write_file(path, bytes);
+    read("", health::damaged);
+    return read("");
+  }
+};
+
+TEST_F(SqliteDiskWithABrokenIndex, IsSalvagedWholeAndNotMarked) {
+  EXPECT_EQ(break_index_and_read(), "a=first value b=second value ");
+  commit({{action::erase_below, "a1"}});
+  EXPECT_EQ(break_index_and_read(), "b=second value ");
+}
+
+TEST_F(SqliteDiskWithABrokenIndex, IsMarkedIfARowHasVanishedToo) {
+  execute("DELETE FROM items WHERE key = x'62'");
+  commit({{action::put, "d", ""}});
+  EXPECT_EQ(break_index_and_read(), "!damaged= a=first value d= ");
+  commit({{action::put, "d", ""}});
+  EXPECT_EQ(break_index_and_read(), "!damaged= a=first value d= ") << "until its owner erases the mark";
+}
+
+TEST_F(SqliteDiskWithABrokenIndex, IsMarkedIfItLacksACommitThatWasConfirmed) {
+  const std::string earlier = util::read_file(path);
+  commit({{action::put, "d", ""}});
+  util::write_file(path, earlier);
+  EXPECT_EQ(break_index_and_read(), "!damaged= a=first value b=second value ");
+}
+
+TEST_F(SqliteDiskWithABrokenIndex, OfAnEarlierReleaseIsMarkedUnlessItHasBeenWrittenSince) {
+  execute("DROP TABLE IF EXISTS digest");
+  const std::string earlier = util::read_file(path);
+  commit({{action::put, "d", ""}});
+  EXPECT_EQ(break_index_and_read(), "a=first value b=second value d= ");
+  util::write_file(path, earlier);
+  EXPECT_EQ(break_index_and_read(), "!damaged= a=first value b=second value ");
+}
+
+TEST_F(SqliteDiskWithABrokenIndex, IsNotSalvagedWholeForAnotherOwner) {
+  sqlite_file fresh(folder.path() / "fresh.db");
+  fresh.set_owner("another");
+  sqlite_file(path).salvage_into(fresh);
+  EXPECT_EQ(fresh.read(damage_key, fetch::keys).size(), 1U);
+}
+
+TEST_F(SqliteDisk, AFlippedKeyInTheIndexHidesNoRow) {
+  commit({{action::put, "A1", "a"},
+          {action::put, "L1", "x"},
+          {action::put, "L2", "y"},
+          {action::put, "L3", "z"},
+          {action::put, "S1", "s"}});
+  const std::string sound = util::read_file(path);
+  for (const std::string key : {"L1", "L2", "L3"}) {
+    for (const char flipped : {'D', 'M'}) {
+      std::string bytes = sound;
+      bytes.at(bytes.rfind(key)) = flipped;
+      std::filesystem::remove(path.string() + "-commits");
+      util::write_file(path, bytes);
+      read("L", health::damaged);
+      EXPECT_EQ(read(""), "A1=a L1=x L2=y L3=z S1=s ") << key << flipped;
+    }
+  }
+}
+
 TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItAtOnce) {
   commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
   std::string bytes = util::read_file(path);
