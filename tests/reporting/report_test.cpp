@@ -45,6 +45,12 @@ TEST(sponsor_report, known_issue_each_session_of_an_erased_member_counts_as_a_me
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(audience.rows_by({}).front().acknowledged.members, 1), "");
 }
 
+TEST(sponsor_report, says_how_far_its_counts_of_members_may_be_out) {
+  EXPECT_THAT(standing_of(small_report()),
+              HasSubstr("whose 2 of the sessions were, so a count of members may be too high by up to 1."));
+  EXPECT_THAT(standing_of({.audience = audience_tally({})}), Not(HasSubstr("too high")));
+}
+
 TEST(sponsor_report, a_sponsors_name_stays_text_in_the_page) {
   EXPECT_THAT(sponsor_page(small_report(), {}), AllOf(HasSubstr("&lt;b&gt;zest"), Not(HasSubstr("<b>zest"))));
 }

@@ -45,8 +45,8 @@ std::uint16_t audience_tally::index_of(dimension of, const std::string& label) {
 }
 
 void audience_tally::add(const util::json& session) {
-  const member_id stand_in = 2 * (viewings_.size() + 1);  // no member's id is even
-  viewing each{parse_member(session.value("member", "")).value_or(stand_in),
+  const std::optional<member_id> member = parse_member(session.value("member", ""));
+  viewing each{member ? *member : 2 * ++unnamed_sessions_,  // no member's id is even
                {0, index_of(country, session.value("country", "unknown")),
                 index_of(language, session.value("language", "unknown"))}};
   const util::json& acknowledged = list_in(session, "impressions");

@@ -51,6 +51,8 @@ class audience_tally {
   [[nodiscard]] std::vector<row> rows_by(const std::vector<dimension>& dimensions) const;
   /// Each member's acknowledged seconds, from the least.
   [[nodiscard]] std::vector<double> seconds_by_member() const;
+  /// How many of the sessions each count as a member, since theirs is not known.
+  [[nodiscard]] std::size_t unnamed_sessions() const { return unnamed_sessions_; }
   [[nodiscard]] const std::vector<span>& spans() const { return spans_; }
 
  private:
@@ -70,6 +72,7 @@ class audience_tally {
   std::vector<span> spans_;
   std::array<std::vector<std::string>, dimension_names.size()> labels_;
   std::vector<viewing> viewings_;  // by member, once closed
+  std::size_t unnamed_sessions_ = 0;
 };
 
 }  // namespace touchline::reporting

@@ -109,12 +109,18 @@ std::string proof_figure(const proof_frame& proof) {
 }  // namespace
 
 std::string standing_of(const sponsor_report& report) {
-  const std::string standing =
+  std::string standing =
       report.is_final
           ? "These figures are final, and add up to the bill."
           : fmt::format("These figures are not final. They hold all that was confirmed before {:%F %T} UTC.",
                         fmt::gmtime(std::time_t{report.complete_as_of_ms / 1000}));
-  return standing + (report.deliveries_incomplete ? " Those for delivered segments are incomplete." : "");
+  standing += report.deliveries_incomplete ? " Those for delivered segments are incomplete." : "";
+  if (const std::size_t unnamed = report.audience.unnamed_sessions(); unnamed > 1) {
+    standing += fmt::format(
+        " It is not known whose {} of the sessions were, so a count of members may be too high by up to {}.",
+        unnamed, unnamed - 1);
+  }
+  return standing;
 }
 
 std::string sponsor_page(const sponsor_report& report, const proof_frame& proof) {
