@@ -13,4 +13,4 @@
 
 No answer is wrong, and a backup after the bill keeps everything.
 
-**Test.** The end of `Accounts.ABillNeverChangesAndIsNeverReadInPart` shows it.
+**Tests.** The end of `Accounts.ABillNeverChangesAndIsNeverReadInPart` shows the refusal. `the_bill.has_all_its_details_again…` wipes every disk of a real cluster and restores a backup, and the figures by stretch, session and viewer are then the same, and final.

@@ -277,6 +277,44 @@ TEST(the_bill, agrees_by_sponsor_stretch_and_session_when_an_unconfirmed_receipt
   EXPECT_EQ(totals_at(match, "origin0", "?by=session")["status"], 503);
 }
 
+TEST(the_bill, has_all_its_details_again_when_a_backup_is_restored_on_empty_disks) {
+  watched_match match(
+      {.sites = 1, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = 0});
+  match.cluster.end_match("final");
+  for (const std::string& origin : match.cluster.file().names(ctl::process_role::origin)) {
+    match.cluster.step_clock(origin, 2 * 3'600'000);
+  }
+  const auto details = [&] {
+    util::json all;
+    for (const std::string by : {"stretch", "session", "viewer&sponsor=aurora"}) {
+      util::json bill;
+      EXPECT_TRUE(eventually([&] {
+        return (bill = totals_at(match, "origin0", "?by=" + by))["final"] == true;
+      })) << bill;
+      for (util::json& session : bill["sessions"]) {
+        session.erase("member");  // a restore with no list of erasures names nobody
+      }
+      all.push_back({bill["stretches"], bill["sessions"]});
+    }
+    return all;
+  };
+  const util::json before = details();
+  ASSERT_EQ(before[2][1][0]["impressions"].dump(), "[1]");
+  const std::string folder = match.cluster.dir() / "backup";
+  ASSERT_EQ(run_program({"backup", "--cluster", match.cluster.dir(), folder}).status, 0);
+  const std::vector<ctl::node_record> nodes = match.cluster.file().nodes;
+  for (const ctl::node_record& node : nodes) {
+    match.cluster.kill(node.name);
+    std::filesystem::remove_all(node.data_dir);
+  }
+  ASSERT_EQ(run_program({"restore", "--settings", match.cluster.file().settings_file, folder}).status, 0);
+  for (const ctl::node_record& node : nodes) {
+    match.cluster.restart(node.name);
+  }
+  match.cluster.wait_until_healthy();
+  EXPECT_EQ(details(), before);
+}
+
 TEST(the_bill, is_written_again_if_its_origin_dies_before_it_is_stored) {
   watched_match match(
       {.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true, .step_hold_ms = 0});
