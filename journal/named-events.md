@@ -29,4 +29,4 @@ Keeping every one would let a supplier who repeats its figures each second add m
 ## A silent feed
 
 One time-out cannot suit both tracking and a feed of goals. Each source is judged by its own average gap, and only while a period runs. The factor of 30 is a guess that allows two minutes for an injury in a feed of passes.
-It has not been tried on a live supplier. A source that is replaced in mid-match stays listed as silent.
+It has not been tried on a live supplier. A source that [has been replaced](bugs/replaced-supplier-stays-silent.md) is not listed.

@@ -1,18 +1,21 @@
-# Open: a supplier that has been replaced stays listed as silent
+# A supplier that had been replaced stayed listed as silent
 
 **Found by** the model that built named events.
 
-**How it shows.** One supplier stops in mid-match, and another takes over under its own `source`. `touchline status` goes on saying that the first has sent no event, and its alert fires whenever the match is in play.
+**How it showed.** One supplier stopped in mid-match, and another took over under its own `source`. `touchline status` went on saying that the first had sent no event, and its alert fired whenever the match was in play.
 
-**Cause.** Nothing says that one supplier has taken another's place.
+**Cause.** Nothing said that one supplier had taken another's place.
+
+**Fix.** The origins note what each source has reported on: the play, tracking or figures. A silent one is not listed while another is sending that began as it stopped or later, covers all of that, and would itself be missed at most twice as late.
+One that has sent only heartbeats is taken to report on the play. If the successor stops too, both are listed.
 
 | Option, by reading | Why not |
 |---|---|
 | Forget a supplier once a new one is regular | A desk that begins to send cards would hide the loss of the cameras. A missed alarm is worse than a needless one. |
-| Compare the types of their events | Origins keep only each supplier's count and times, and a supplier of goals may have sent only heartbeats. |
+| Compare the exact types of their events | The alarm would last until the successor had reported a goal. |
 | Forget it after some minutes | Its score is no less wrong by then. |
 | A request that retires a supplier | It would be exact, and is a new feature. |
 
-No viewer is affected. A successor that keeps the old `source` raises no alarm.
+**Cost.** Two bytes for each source. A spare supplier that was sending all along replaces nobody, so the loss of either is still listed.
 
-**Test.** The last step of the test of silent suppliers in `tests/admin/status_test.cpp` is expected to fail.
+**Tests.** `SilentSuppliers.*`, the end of `Status.AnEventFeedIsSilent…`, which was an expected failure, and `named_events.each_source_is_known…`.

@@ -17,8 +17,7 @@ Reports are made at different moments, so a newcomer is left out for 4.5 s. By t
 In simulation, with the reports a third of a second apart, the total was exactly 90 in every tenth of a second while 90 viewers left a running edge and came back. After freezes of 3 to 70 s it never passed 90.
 On real processes 20 viewers moved twice. 28c9a5b said 20 or 40, and now every reading is 20.
 
-**Limits.** A viewer whose old edge is silent is counted nowhere for up to 3 s. A report has at most 256 names in each of two lists, which is 4 kB. Beyond that, an edge counts a viewer until it has missed a segment, so the total can be
-off for a few seconds after a large move, and is usually low. With 500 viewers leaving one edge it never passed the truth. The gauge `touchline_viewers` still counts places.
+**Limits.** A report has at most 256 names in each of two lists, which is 4 kB. Beyond that, an edge counts a viewer until it has missed a segment. The gauge `touchline_viewers` still counts places.
 
 **Options.**
 
@@ -30,7 +29,6 @@ off for a few seconds after a large move, and is usually low. With 500 viewers l
 | Each edge reports how many it took from each other edge | A player need not say where it came from, and the guess is wrong for one that goes home. |
 | Replicas compare the edges' lease rounds | It was built for the first fix, and dropped when its test showed that places were already being released. |
 
-**Open.** The total is still too low for those few seconds, and `viewer_census.counts_nobody_twice_when_too_many_move_to_be_named` ends with that as an expected failure. To count a silent edge's viewers until they turn up elsewhere,
-the origins would need all their names, which is the third option above. Admission, drains and bills do not use this total.
+That left the total [too low after a large move](movers-were-counted-nowhere.md).
 
 **Tests.** `viewer_census*`, `Status.AViewerWithTwoPlaces…`, `moves.count_nobody_twice_for_long_after_a_site_has_thawed` and `FailingOver.*`.

@@ -17,7 +17,7 @@ struct machine_status {
   const status_report* report = nullptr;  // null unless one has come lately
   bool silent = false;                    // known to be: lacking its report is not enough
   std::string problem;                    // empty unless it reports, and something is wrong with it
-  std::uint32_t viewers = 0;              // as count_viewers() gives them
+  std::uint32_t viewers = 0;              // as viewer_counter gives them
 };
 
 class machine_summary {

@@ -6,6 +6,7 @@
 
 #include "model/timeline.h"
 #include "model/tracks.h"
+#include "overlay/input/event_register.h"
 #include "overlay/match/match_clock.h"
 
 namespace touchline::admin {
@@ -19,6 +20,25 @@ constexpr millis max_lag_ms = 1000;
 constexpr std::uint64_t batches_to_know_pace = 10;
 constexpr millis silent_after_gaps = 30;
 constexpr millis min_silence_ms = 20'000;
+
+/// Nothing until its pace is known.
+std::optional<millis> allowed_silence_ms(const event_feed& feed) {
+  if (feed.batches < batches_to_know_pace) {
+    return std::nullopt;
+  }
+  return std::max(min_silence_ms, silent_after_gaps * (feed.last_heard_ms - feed.first_heard_ms) /
+                                      static_cast<millis>(feed.batches));
+}
+
+/// It began as the other stopped, or later, and reports on all that the other did. Its pace is such that its
+/// own loss would be noticed about as soon, so a desk that sends goals by hand replaces no supplier.
+bool has_replaced(const event_feed& next, const event_feed& old) {
+  const std::optional<millis> next_ms = allowed_silence_ms(next);
+  const std::optional<millis> old_ms = allowed_silence_ms(old);
+  const std::uint32_t owed = old.subjects != 0 ? old.subjects : std::uint32_t{overlay::on_play};
+  return next_ms && old_ms && *next_ms <= 2 * *old_ms && next.first_heard_ms > old.last_heard_ms - *old_ms &&
+         (owed & ~next.subjects) == 0;
+}
 
 /// Those that the live encoder does not make, and for which no other track can stand in.
 std::vector<std::string> empty_tracks(const model::seal& sealed) {
@@ -58,13 +78,18 @@ match_state match_figures::state(millis now_ms) const {
 
 std::vector<event_feed> match_figures::silent_feeds(millis now_ms) const {
   const auto is_overdue = [now_ms](const event_feed& feed, millis since_ms) {
-    return feed.batches >= batches_to_know_pace &&
-           now_ms - std::max(feed.last_heard_ms, since_ms) >
-               std::max(min_silence_ms, silent_after_gaps * (feed.last_heard_ms - feed.first_heard_ms) /
-                                            static_cast<millis>(feed.batches));
+    const std::optional<millis> allowed_ms = allowed_silence_ms(feed);
+    return allowed_ms && now_ms - std::max(feed.last_heard_ms, since_ms) > *allowed_ms;
+  };
+  const auto is_replaced = [&](const event_feed& feed) {
+    return std::ranges::any_of(event_feeds, [&](const event_feed& other) {
+      return !is_overdue(other, 0) && has_replaced(other, feed);
+    });
   };
   std::vector<event_feed> silent = event_feeds;
-  std::erase_if(silent, [&](const event_feed& feed) { return ended || !newest || !is_overdue(feed, 0); });
+  std::erase_if(silent, [&](const event_feed& feed) {
+    return ended || !newest || !is_overdue(feed, 0) || is_replaced(feed);
+  });
   if (overlay::match_state shown; !silent.empty() && shown.ParseFromString(newest->figures())) {
     std::erase_if(silent, [&](const event_feed& feed) {
       return !overlay::in_play(shown) || !is_overdue(feed, shown.period().began_ms());

@@ -24,6 +24,7 @@ struct event_feed {
   std::uint64_t batches = 0;
   millis first_heard_ms = 0;
   millis last_heard_ms = 0;
+  std::uint32_t subjects = 0;  // as in overlay/input/event_register.h
 };
 
 /// A match's viewers at all edges, and how their last few seconds have gone.

@@ -6,7 +6,6 @@
 
 #include "admin/origin_status.h"
 #include "admin/shared_sessions.h"
-#include "admin/viewer_count.h"
 #include "cluster/map_json.h"
 #include "sessions/model/shard_layout.h"
 
@@ -109,12 +108,16 @@ bool origin_status::last_reported_drained(node_id edge) const {
          viewers_left(edge, {.report = &last->second.report}) == 0U;
 }
 
-origin_status::network_facts origin_status::survey(const std::vector<match_figures>& matches) const {
+std::vector<const status_report*> origin_status::recent_reports() const {
   std::vector<const status_report*> reports;
   for (node_id id = 0; view_.knows(id); ++id) {
     reports.push_back(view_.node(id).state() == cluster::removed ? nullptr : recent_report(id));
   }
-  return {cluster::shards_by_node(view_.map()), count_viewers(reports),
+  return reports;
+}
+
+origin_status::network_facts origin_status::survey(const std::vector<match_figures>& matches) const {
+  return {cluster::shards_by_node(view_.map()), viewers_.count(recent_reports()),
           std::ranges::any_of(matches, [](const match_figures& match) {
             return match.counts_deliveries && match.segments > 0 && !match.totals_final;
           })};

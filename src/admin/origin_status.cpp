@@ -147,6 +147,7 @@ void origin_status::tick() {
     keys_changed_ms_ = clock_.running_ms();
   }
   renew_keys_by_edges();
+  viewers_.remember(recent_reports(), clock_.running_ms());
   status_report own = keys_report();
   if (const std::optional<millis> now_ms = time_.now_ms()) {
     own.set_sent_ms(*now_ms);

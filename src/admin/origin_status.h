@@ -16,6 +16,7 @@
 #include "admin/match_status.h"
 #include "admin/required_keys.h"
 #include "admin/status.h"
+#include "admin/viewer_count.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/features.h"
 #include "cluster/gossip.h"
@@ -112,6 +113,8 @@ class origin_status {
   [[nodiscard]] bool behind() const;
   [[nodiscard]] bool listened_long_enough() const;
   [[nodiscard]] const status_report* recent_report(node_id node) const;
+  /// By node.
+  [[nodiscard]] std::vector<const status_report*> recent_reports() const;
   [[nodiscard]] feature_reports reported_features() const;
   [[nodiscard]] std::vector<shared_session> shared_sessions() const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
@@ -138,6 +141,7 @@ class origin_status {
   origin_facts facts_;
   millis started_ms_ = clock_.running_ms();
   std::map<node_id, received_report> reports_;
+  viewer_counter viewers_;
   required_keys required_{clock_, facts_.keys};
   std::uint32_t keys_generation_seen_ = facts_.keys.generation;
   millis keys_changed_ms_ = started_ms_;

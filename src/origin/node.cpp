@@ -241,7 +241,7 @@ class node {
       figures.back().twin_takeovers = match.video().twin_takeovers();
       for (const overlay::event_source& each : match.events().sources()) {
         figures.back().event_feeds.push_back(
-            {each.name(), each.batches(), each.first_heard_ms(), each.last_heard_ms()});
+            {each.name(), each.batches(), each.first_heard_ms(), each.last_heard_ms(), each.subjects()});
       }
     }
     return figures;

@@ -1,10 +1,10 @@
 #include "admin/status.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
+#include "overlay/input/event_register.h"
 #include "overlay/state.pb.h"
 #include "support/fake_world.h"
 #include "util/bytes.h"
@@ -706,6 +706,21 @@ TEST_F(Status, AViewerWithTwoPlacesIsCountedWhereItIsWatching) {
   EXPECT_EQ(snapshot()["network"]["viewers"], 70);
 }
 
+TEST_F(Status, NewcomersCountAtOnceOnlyInPlaceOfViewersWhomNobodyCanName) {
+  figures.census.emplace().set_unnamed(70);
+  others[1].mutable_census()->set_arriving(100);
+  run_with_all(3);
+  EXPECT_EQ(snapshot()["network"]["viewers"], 70);
+  figures.census->set_unnamed(60);
+  run_with_all(2);
+  EXPECT_EQ(snapshot()["network"]["viewers"], 60);
+  link.connected = false;
+  run_with_all(4);
+  EXPECT_EQ(snapshot()["sites"][1]["viewers"], 70);
+  run_with_all(11);
+  EXPECT_EQ(snapshot()["network"]["viewers"], 0);
+}
+
 TEST_F(Status, LostImpressionsAreListedByTheirMatchsName) {
   matches = {{.id = 1, .name = "cup"}, {.id = 2, .name = "final"}};
   cluster::cluster_map next = view.map();
@@ -723,7 +738,7 @@ TEST_F(Status, AnEventFeedIsSilentByItsOwnPaceAndOnlyInPlay) {
   match.name = "cup";
   match.totals_final = true;
   const millis heard_ms = world[2].wall_ms();
-  match.event_feeds = {{"cameras", 6000, heard_ms - 600'000, heard_ms},
+  match.event_feeds = {{"cameras", 6000, heard_ms - 600'000, heard_ms, overlay::on_tracking},
                        {"goals", 12, heard_ms - 3'600'000, heard_ms}};
   const auto problems_in = [&](overlay::period_state::kind period) {
     overlay::match_state shown;
@@ -741,9 +756,28 @@ TEST_F(Status, AnEventFeedIsSilentByItsOwnPaceAndOnlyInPlay) {
   EXPECT_EQ(snapshot()["matches"][0]["silent_suppliers"], 1);
   EXPECT_EQ(problems_in(overlay::period_state::half_time), "[]");
 
-  // A known issue: nothing says that a new supplier has taken the old one's place.
-  match.event_feeds.push_back({"other cameras", 220, heard_ms, world[2].wall_ms()});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problems_in(overlay::period_state::first_half), "[]"), "");
+  match.event_feeds.push_back({"other cameras", 220, heard_ms, world[2].wall_ms(), overlay::on_tracking});
+  EXPECT_EQ(problems_in(overlay::period_state::first_half), "[]");
+}
+
+TEST(SilentSuppliers, OnlyOneThatTookOverAllOfTheWorkHidesAnother) {
+  constexpr millis stopped_ms = 1'000'000;
+  constexpr millis now_ms = 1'600'000;
+  constexpr std::uint32_t both = overlay::on_play | overlay::on_tracking;
+  const auto silent_beside = [&](const event_feed& next,
+                                 std::uint32_t subjects = overlay::on_play | overlay::on_tracking) {
+    const match_figures match{.newest = std::make_shared<model::seal>(),
+                              .event_feeds = {{"old", 1000, 0, stopped_ms, subjects}, next}};
+    return match.silent_feeds(now_ms).size();
+  };
+  EXPECT_EQ(silent_beside({"successor", 500, stopped_ms + 60'000, now_ms, both}), 0U);
+  EXPECT_EQ(silent_beside({"with an overlap", 500, stopped_ms - 10'000, now_ms, both}), 0U);
+  EXPECT_EQ(silent_beside({"there all along", 1600, 0, now_ms, both}), 1U);
+  EXPECT_EQ(silent_beside({"cameras", 6000, stopped_ms, now_ms, overlay::on_tracking}), 1U);
+  EXPECT_EQ(silent_beside({"cameras", 6000, stopped_ms, now_ms, overlay::on_tracking}, 0), 1U);
+  EXPECT_EQ(silent_beside({"desk", 12, stopped_ms, now_ms, overlay::on_play}, overlay::on_play), 1U);
+  EXPECT_EQ(silent_beside({"one batch", 1, now_ms, now_ms, both}), 1U);
+  EXPECT_EQ(silent_beside({"stopped too", 100, stopped_ms, stopped_ms + 100'000, both}), 2U);
 }
 
 TEST_F(Status, AMatchWaitsGoesLiveLagsStallsAndEnds) {

@@ -2,7 +2,6 @@
 #include "edge/delivery/viewer_census.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -42,8 +41,12 @@ struct viewer_census : ::testing::Test {
         recent.push_back(net.world.now_ms() - reported_ms[id] < 3000 ? &reports[id] : nullptr);
         places += recent.back() != nullptr ? reports[id].viewers() : 0;
       }
-      counts = admin::count_viewers(recent);
+      if (step % 10 == 0) {
+        counter.remember(recent, net.world.now_ms());
+      }
+      counts = counter.count(recent);
       totals.insert(std::reduce(counts.begin(), counts.end()));
+      too_low_ms += std::reduce(counts.begin(), counts.end()) < net.viewers.size() ? 100 : 0;
       most_places = std::max(most_places, places);
     }
   }
@@ -62,6 +65,8 @@ struct viewer_census : ::testing::Test {
   std::vector<std::uint32_t> counts;
   std::set<std::uint32_t> totals;
   std::uint32_t most_places = 0;
+  admin::viewer_counter counter;
+  millis too_low_ms = 0;
 };
 
 TEST_F(viewer_census, counts_for_a_goal_only_those_who_have_chosen_its_package) {
@@ -136,8 +141,24 @@ TEST_F(viewer_census, counts_nobody_twice_when_too_many_move_to_be_named) {
   begin(1500);
   freeze_first_for_s(8);
   EXPECT_EQ(*totals.rbegin(), 1500U);
-  // A known issue: for a few seconds, those who have moved are counted nowhere.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*totals.begin(), 1500U), "");
+  EXPECT_LE(too_low_ms, 1000) << "the next report of their new machine has them";
+}
+
+TEST_F(viewer_census, is_exact_when_too_many_leave_a_running_machine_to_be_named) {
+  begin(1500);
+  net.edges[0].feed.set_state(false, true);
+  watch_for_s(15);
+  EXPECT_THAT(totals, ::testing::ElementsAre(1500));
+}
+
+TEST_F(viewer_census, counts_nobody_twice_when_one_large_move_follows_another) {
+  begin(1500);
+  net.edges[0].host.pause();
+  watch_for_s(7);
+  net.edges[1].feed.set_state(false, true);
+  watch_for_s(15);
+  EXPECT_EQ(*totals.rbegin(), 1500U);
+  EXPECT_LE(too_low_ms, 1000);
 }
 
 }  // namespace

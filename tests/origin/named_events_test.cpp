@@ -5,6 +5,7 @@
 
 #include "origin/three_origins.h"
 #include "overlay/descriptors.h"
+#include "overlay/input/event_register.h"
 #include "overlay/match/goal_marks.h"
 
 namespace touchline::origin {
@@ -42,6 +43,22 @@ TEST_F(named_events, a_result_has_a_goal_that_lies_behind_an_event_from_a_fast_c
   ASSERT_EQ(end(0).status, 200);
   EXPECT_THAT(overlay::result_json(feed(0).match("final")->video().info()),
               HasSubstr(R"("home":1,"away":0)"));
+}
+
+TEST_F(named_events, each_source_is_known_by_what_it_has_reported_on) {
+  ASSERT_EQ(post(0, line("scouts", 1, goal) + line("cameras", 1, R"("type":"tracking")") +
+                        line("idle", 1, R"("type":"heartbeat")"))
+                .status,
+            200);
+  ASSERT_EQ(post(0, line("scouts", 2, R"("type":"figures","figures":{})")).status, 200);
+  shown();
+  std::map<std::string, std::uint32_t> subjects;
+  for (const overlay::event_source& each : feed(0).match("final")->events().sources()) {
+    subjects[each.name()] = each.subjects();
+  }
+  EXPECT_EQ(subjects, (decltype(subjects){{"cameras", overlay::on_tracking},
+                                          {"idle", 0},
+                                          {"scouts", overlay::on_play | overlay::on_figures}}));
 }
 
 TEST_F(named_events, a_repeat_is_known_at_a_restarted_origin_after_its_batch_is_erased) {

@@ -60,12 +60,14 @@ void list_goals(match_id match, const packages::goal_audiences& counts, admin::v
 }  // namespace
 
 admin::viewer_census take_census(const viewer_table& viewers, const feed::follower& feed, millis now_ms) {
+  admin::viewer_census census;
   std::uint32_t unnamed = 0;
   std::vector<named_viewer> present;
   std::vector<named_viewer> quiet;
   absl::flat_hash_map<match_id, packages::goal_audiences> goals;
   for (const viewer_slot& each : viewers.slots()) {
     if (!each.taken || !each.visit.counts(now_ms)) {
+      census.set_arriving(census.arriving() + (each.taken && !each.visit.is_quiet(now_ms) ? 1 : 0));
       continue;
     }
     const std::uint64_t name = each.place.session.session.random;
@@ -85,7 +87,7 @@ admin::viewer_census take_census(const viewer_table& viewers, const feed::follow
   for (const viewer_table::handover& each : viewers.recent_handovers()) {
     quiet.push_back({each.session.random, false});
   }
-  admin::viewer_census census;
+  census.set_overflowed(std::ssize(quiet) > max_names);
   for (const auto& [match, counts] : goals) {
     list_goals(match, counts, census);
   }

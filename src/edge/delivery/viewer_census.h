@@ -2,7 +2,8 @@
 //
 // Most are only a number. Those who may have a place at another machine too are named, and the origins count
 // each name once. The machines' reports are made at different moments, so a viewer who arrives is left out
-// until its old machine has had time to name it, and that machine names it until the new one has.
+// until its old machine has had time to name it, and that machine names it until the new one has. If it
+// cannot, the origins make up the total from the number of those who are arriving (admin/viewer_count.h).
 #pragma once
 
 #include "admin/status.pb.h"

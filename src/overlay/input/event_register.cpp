@@ -79,6 +79,17 @@ event_source* source_named(source_list& sources, const std::string& name) {
   return added;
 }
 
+std::uint32_t subjects_of(const event& stored) {
+  if (stored.summary.empty()) {
+    return on_tracking;
+  }
+  const std::string type = json::parse(stored.summary).at("type");
+  if (type == "figures") {
+    return on_figures;
+  }
+  return is_known_type(type) ? on_play : 0;
+}
+
 std::string summary_of(const json& event) {
   const std::string type = event.at("type");
   if (type == "tracking" || !(is_known_type(type) || event.contains("source") || event.contains("amends"))) {

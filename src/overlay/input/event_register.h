@@ -20,6 +20,10 @@ using source_list = google::protobuf::RepeatedPtrField<event_source>;
 /// Adds it if need be. Null if there are too many.
 event_source* source_named(source_list& sources, const std::string& name);
 
+/// What a source reports on, as bits. A heartbeat has none.
+enum subject : std::uint8_t { on_play = 1, on_tracking = 2, on_figures = 4 };
+std::uint32_t subjects_of(const event& stored);
+
 /// What is kept of an event for the whole match: only the members that mean something here. Empty for a
 /// tracking frame, and for an event that has no source and changes no overlay.
 std::string summary_of(const util::json& event);

@@ -2,9 +2,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <ranges>
-#include <set>
 
 #include "feed/packing.h"
 #include "origin/ingest/requests/requests.h"
@@ -290,12 +290,16 @@ class event_post final : public event_operation {
   }
 
   void note_sources(const overlay::event_batch& batch, event_head& head) const {
-    const auto names = batch.events | std::views::transform(&overlay::event::source);
-    for (const std::string& name : std::set(names.begin(), names.end())) {
+    std::map<std::string, std::uint32_t> subjects_by_source;
+    for (const overlay::event& each : batch.events) {
+      subjects_by_source[each.source] |= overlay::subjects_of(each);
+    }
+    for (const auto& [name, subjects] : subjects_by_source) {
       if (overlay::event_source* source = overlay::source_named(*head.mutable_sources(), name)) {
         source->set_first_heard_ms(source->batches() == 0 ? cluster_time_ms() : source->first_heard_ms());
         source->set_last_heard_ms(cluster_time_ms());
         source->set_batches(source->batches() + 1);
+        source->set_subjects(source->subjects() | subjects);
       }
     }
   }
