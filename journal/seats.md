@@ -39,7 +39,7 @@ In one run on real processes, ffmpeg and mpv were without seats for 16 s. Both g
 ## What remains
 
 - [Two sites that are lost together](two-sites-lost.md#what-remains) still make a few viewers late on full links.
-- At an edge with three times too many, a stock player that has nearly caught up after a seek can lack a turn, give up after 800 ms, and be a newcomer wherever it goes. Two seeds of 14 show it. Saving three turns left two of 14, and made 6 of 14 late when two sites were lost.
+- At an edge with three times too many, a stock player that has nearly caught up after a seek can lack a turn, give up after 800 ms, and be a newcomer wherever it goes. Seven seeds of 60 show it, in two of which a player that fetches a segment twice lacks the turn. Saving three turns left two of 14, as before, and made 6 of 14 late when two sites were lost.
 - Where large segments fill a link with no stated rate, they wait in sockets and not in the queue, so order does less.
 - The simplest players' 204s [still take much of a squeezed link](bugs/squeeze-keeps-too-few-on-time.md).
 - Whom to send to the CDN is still decided by sums of mean sizes too, since those count a backlog and seats do not.

@@ -40,6 +40,10 @@ We had guessed that evener edges, or a little more room, would be enough. Neithe
 
 ## What remains
 
+With the sites lost at random moments, about one seed in sixteen still has a few late segments: 12 of 200. Those that we traced were of three kinds. The sites went silent within a second of each other,
+a paused stock player woke and tried both of them first, or a viewer had been [told to wait](bugs/told-to-wait-for-a-silent-edge.md). Letting a lost edge's stock players have the newest six segments in turn left 9 of 200, which is within chance, so it was not kept.
+Giving up seated viewers 200 ms later changed no seed of 150. `restless_crowd_at_a_loss.known_issue_a_few_are_late_now_and_then_when_a_second_site_is_lost` shows it.
+
 If both sites go silent at the same moment, 12 of 14 seeds still have late video. They had 73 late in all with the four fixes, and 171 without.
 
 The lost sites' viewers need 0.6 to 1.6 s to notice and arrive, and the other links are idle for much of that. Each link then owes 18 more segments of 42 ms, or 760 ms.

@@ -6,7 +6,7 @@
 
 **Cause.** A stock player does not say which edge has failed it, so the next edge takes that to be the session's first. It then sent the player anywhere but to that site.
 
-**Fix.** A site that is only guessed comes last, and is tried once for each segment. A player that cannot reach it comes back for the same segment, and is then kept.
+**Fix.** A site that is only guessed comes last. The edge remembers where it has sent any stock player, and goes on sending it there. One that comes back for the same segment is sent to another site once, and is then kept.
 
 The first version did so for every player. That sent apps back to the silent site that they had named, and `slow_bursts.a_site_that_goes_silent_in_the_middle_of_one_makes_nobody_late` failed on 11 seeds of 12, where it had failed on none.
 
@@ -25,6 +25,7 @@ both links, and 60 seeds of `restless_crowd.nor_when_a_second_is`. CI plays the 
 
 A stock player is redirected for each segment. Unless the edge remembers where it sent it, the player needs room there each time, although it has a place.
 
-**What remains.** In the run that failed, 13 players were up to 9.8 s late. It was not traced.
+The runs that still failed had [another cause](returned-edge-was-taken-for-silent.md). Before we knew that, we used the memory for every redirect of a stock player, and 2 of 5 runs passed. We guessed that players
+were being sent to the edge that had just died, and gave them a second try. That left 4 of 10. With the other cause mended, 5 of 5 passed.
 
-**Test.** `redirects.for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_and_once_a_segment`.
+**Tests.** `redirects.for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_and_once_a_segment` and `redirects.of_a_stock_player_*`.

@@ -139,6 +139,12 @@ void peer_health::tick() {
       peers_.send(fallback, rpc::channel::health, overloaded_() ? keepalive_overloaded : keepalive);
     }
   }
+  // A peer that comes back with no viewers sends no keepalives, and only an answer shows that it is there.
+  for (const auto& [peer, run] : keepalives_) {
+    if (!run.ended && clock_.running_ms() - run.last_ms > segment_period_ms && in_service(peer)) {
+      probe(peer);
+    }
+  }
   std::erase_if(suspects_, [this](const auto& each) { return view_.node(each.first).state() == removed; });
   for (auto& [peer, known] : suspects_) {
     if (now_ms - known.probed_ms >= tune::probe_every_ms()) {

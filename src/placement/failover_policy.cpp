@@ -147,7 +147,7 @@ std::optional<node_id> failover_policy::next_replica(const session_id& session,
   std::rotate(others.begin(), ahead, others.end());
   std::erase_if(others,
                 [this](node_id replica) { return replica == map_.self() || !in_service(map_, replica); });
-  if (others.empty() || !may_go_back(session, 0)) {
+  if (others.empty() || !count_redirect(session, 0, 1, wrap_span_ms)) {
     return std::nullopt;
   }
   return std::ranges::min(others, {}, [this](node_id replica) { return !works(replica); });
@@ -157,12 +157,14 @@ bool failover_policy::may_redirect(const session_id& session, std::uint64_t reso
   return count_redirect(session, resource, max_redirects, redirect_span_ms);
 }
 
-bool failover_policy::may_go_back(const session_id& session, std::uint64_t resource) {
-  return count_redirect(session, resource, 1, wrap_span_ms);
+void failover_policy::note_sent(const session_id& session, std::uint64_t resource, node_id to) {
+  count_redirect(session, resource, 0, wrap_span_ms);
+  sent_[session] = {.machine = to, .forget_ms = clock_.now_ms() + wrap_span_ms};
 }
 
-void failover_policy::note_sent(const session_id& session, node_id to) {
-  sent_[session] = {.machine = to, .forget_ms = clock_.now_ms() + wrap_span_ms};
+int failover_policy::times_sent(const session_id& session, std::uint64_t resource) const {
+  const auto lately = recent_.find({session, resource});
+  return lately != recent_.end() && lately->second.forget_ms > clock_.now_ms() ? lately->second.count : 0;
 }
 
 std::optional<node_id> failover_policy::last_sent_to(const session_id& session) const {

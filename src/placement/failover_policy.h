@@ -80,9 +80,10 @@ class failover_policy {
   /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back for that
   /// resource, or with 0 for any.
   bool may_redirect(const session_id& session, std::uint64_t resource = 0);
-  /// Counts a redirect to where the viewer may have been. False if it has come back for the same resource.
-  bool may_go_back(const session_id& session, std::uint64_t resource);
-  void note_sent(const session_id& session, node_id to);
+  /// A stock player has been redirected for want of room.
+  void note_sent(const session_id& session, std::uint64_t resource, node_id to);
+  /// As noted lately.
+  [[nodiscard]] int times_sent(const session_id& session, std::uint64_t resource) const;
   /// As noted lately, if that machine still answers.
   [[nodiscard]] std::optional<node_id> last_sent_to(const session_id& session) const;
 

@@ -101,10 +101,8 @@ class bounded_placement final : public placement_service {
     if (leaving) {
       to = failover_.successor(session.session, left.site);
     } else if (!redirected && machine_.viewer_count() >= admission_.most_carried()) {
-      to = any_room(session.session, left.site);
-      if (!to && left.site && left.guessed && failover_.may_go_back(session.session, resource)) {
-        to = send_back(session.session);
-      }
+      to = left.guessed ? room_for_stock_player(session.session, left.site, resource)
+                        : any_room(session.session, left.site);
     }
     // A stock player brings every part back here, and only the same request coming back is a loop.
     if (to && failover_.may_redirect(session.session, leaving ? resource : 0)) {
@@ -185,17 +183,25 @@ class bounded_placement final : public placement_service {
     return to ? to : failover_.overflow(session, avoids, need::reserve);
   }
 
-  /// A stock player is redirected for each segment. Only the first time needs room, and takes it.
-  std::optional<node_id> send_back(const session_id& session) {
+  /// It is redirected for each segment. Only the first time needs room, and takes it. One that comes back for
+  /// the same resource did not get it there, and is sent somewhere else once.
+  std::optional<node_id> room_for_stock_player(const session_id& session,
+                                               std::optional<site_id> may_have_left, std::uint64_t resource) {
+    const int tries = failover_.times_sent(session, resource);
+    if (tries > 1) {
+      return std::nullopt;
+    }
     std::optional<node_id> to = failover_.last_sent_to(session);
-    if (!to) {
-      to = any_room(session, std::nullopt);
+    if (!to || tries > 0) {
+      const bool knows_where_it_failed = to.has_value();
+      to = any_room(session, to ? map_.node(*to).site() : may_have_left);
+      to = to || knows_where_it_failed ? to : any_room(session, std::nullopt);
       if (!to) {
         return std::nullopt;
       }
       loads_.expect_one(*to);
     }
-    failover_.note_sent(session, *to);
+    failover_.note_sent(session, resource, *to);
     return to;
   }
 

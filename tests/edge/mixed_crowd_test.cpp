@@ -36,6 +36,13 @@ struct story : mixed_crowd {
                    [this] { crowd.pause(world.random() % crowd.admitted, world.between(1000, 20'000)); });
     }
   }
+  simulated_crowd::counts lose_two_sites() {
+    fill();
+    stir(30'000);
+    at_some_time(20'000, [this] { servers.silence(0); });
+    at_some_time(20'000, [this] { servers.silence(1); });
+    return crowd.run_s(40);
+  }
   /// Each link admits for three times its rate. The first to come are those who will fit.
   void admit_three_times_too_many(std::uint32_t fitting) {
     set_links(4 * link_mbit_s, 4 * link_mbit_s);
@@ -71,12 +78,17 @@ TEST_P(restless_crowd, on_full_edges_is_never_late_when_a_site_is_lost) {
 
 /// The links are then 97% full.
 TEST_P(restless_crowd, nor_when_a_second_is) {
-  fill();
-  stir(30'000);
-  at_some_time(20'000, [this] { servers.silence(0); });
-  at_some_time(20'000, [this] { servers.silence(1); });
-  const auto seen = crowd.run_s(40);
+  const auto seen = lose_two_sites();
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+}
+
+/// About one seed in sixteen shows it.
+TEST(restless_crowd_at_a_loss, known_issue_a_few_are_late_now_and_then_when_a_second_site_is_lost) {
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 68; seed <= 300 && late == 0; ++seed) {
+    late = story(seed).lose_two_sites().late;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");
 }
 
 /// The other links stand idle until the lost sites' viewers have noticed, and never have time to make that
@@ -105,7 +117,7 @@ TEST_P(restless_crowd, three_times_too_large_keeps_its_longest_watching_viewers_
 }
 
 /// It has no turn for the last segment that it lacks, and is a newcomer at each edge that it then tries.
-/// About one seed in seven shows it.
+/// About one seed in nine shows it.
 TEST(restless_crowd_too_large, known_issue_a_stock_player_that_has_nearly_caught_up_can_leave_its_seat) {
   constexpr std::uint32_t fitting = 4 * story::fit_each;
   std::uint64_t first_late = fitting;

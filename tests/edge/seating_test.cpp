@@ -111,6 +111,31 @@ TEST_F(seats, a_stock_player_that_is_far_behind_goes_first_only_while_bursts_lea
   EXPECT_FALSE(goes_first(101));
 }
 
+TEST_F(seats, nor_when_a_dear_segment_fills_the_link_after_cheap_ones) {
+  net.set_segment_bytes(10'000);
+  for (std::uint64_t id = 0; id < 13; ++id) {
+    play(stranger(id), match.next(), "wait=4000");
+  }
+  net.run_s(20);
+  net.set_segment_bytes(100'000);
+  net.world.run_for(match.seals.back()->arrived_local_ms + segment_period_ms + 100 - machine.host.now_ms());
+  const simulated_connection& line = ask(stranger(100), match.next() - 10);
+  net.world.run_for(500);
+  EXPECT_FALSE(line.last);
+}
+
+/// It asks just before a segment comes, and its lease comes just after.
+TEST_F(seats, one_that_was_near_enough_when_it_asked_keeps_its_turn) {
+  for (std::uint64_t id = 0; id < 13; ++id) {
+    play(stranger(id), match.next(), "wait=4000");
+  }
+  net.run_s(6);
+  net.world.run_for(match.seals.back()->arrived_local_ms + segment_period_ms - 20 - machine.host.now_ms());
+  const simulated_connection& line = ask(stranger(100), match.next() - 5);
+  net.world.run_for(500);
+  EXPECT_EQ(line.last.value().status, 200);
+}
+
 TEST_F(seats, one_that_turns_up_at_a_full_edge_and_hangs_up_keeps_no_place_there) {
   for (std::uint64_t id = 0; id < 20; ++id) {
     play(stranger(id), match.next(), "wait=4000");

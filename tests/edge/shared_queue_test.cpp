@@ -72,6 +72,18 @@ TEST_P(shared_queue, a_clear_link_that_drops_to_120_percent_of_the_need_makes_no
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
 }
 
+/// One who is seated after being late in the first burst has to catch up, and takes the time from another.
+TEST(squeeze, of_a_busy_link_falls_from_its_first_burst_on_those_who_came_last) {
+  simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes});
+  crowd.join(fit, 8000);
+  crowd.run_s(12);
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(1.5 * fit);
+  ASSERT_EQ(crowd.run_s(6).late, 0);
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(0.5 * fit);
+  const auto seen = crowd.run_s(8);
+  EXPECT_LT(seen.late, fit / 6) << "the link went on segments that were already late: " << seen;
+}
+
 TEST(short_queue, known_issue_a_clear_link_that_drops_to_120_percent_of_the_need_makes_video_late) {
   simulated_crowd crowd({.sites = 3, .segment_bytes = segment_bytes, .queue_ms = 20});
   crowd.join(fit, 8000);

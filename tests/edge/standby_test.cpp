@@ -128,5 +128,18 @@ TEST_F(standby, sites_whose_last_viewers_have_left_are_not_taken_for_a_cut) {
   EXPECT_EQ(cut_off, 0);
 }
 
+/// It has no viewers, so it sends no keepalives. A wave of viewers asks before it could answer.
+TEST_F(standby, a_machine_that_has_come_back_empty_is_known_to_answer_before_anyone_is_sent_there) {
+  for (simulated_network::viewer& who : net.viewers) {
+    who.connection.on_response = [&who] { ++who.connection.serial; };
+  }
+  net.world.isolate({own});
+  net.run_s(40);
+  ASSERT_EQ(net.edges[own].core.context().viewers.count(), 0);
+  net.world.heal();
+  net.run_s(2);
+  EXPECT_TRUE(net.edges[fallback].core.context().health.probe(own));
+}
+
 }  // namespace
 }  // namespace touchline::testing

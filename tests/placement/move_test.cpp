@@ -312,6 +312,45 @@ TEST(redirects, for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_a
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 8), std::nullopt);
 }
 
+TEST(redirects, of_a_stock_player_take_room_once_and_then_lead_to_the_same_machine) {
+  match_day day({.sites = 1, .machines = 2});
+  day.fill(1);
+  session_claims session = day.audience.viewers.front().session;
+  const auto overfill = [&](node_id machine) {
+    while (day.sites[machine].viewer_count() < 2 * day.sites[machine].service->limit()) {
+      ++session.session.random;
+      day.sites[machine].reserve({.session = session, .choice = session.first_choice}, false);
+    }
+    ++session.session.random;
+  };
+  const auto redirect = [&day](const session_claims& whom, std::uint64_t segment) {
+    return day.sites[0].service->redirect_unplaced(whom, {.guessed = true}, false, segment);
+  };
+  overfill(0);
+  const session_claims sent = session;
+  EXPECT_EQ(redirect(sent, 1), 1);
+  overfill(1);
+  day.run_s(2);
+  EXPECT_EQ(redirect(session, 2), std::nullopt);
+  EXPECT_EQ(redirect(sent, 2), 1);
+  EXPECT_EQ(redirect(sent, 2), std::nullopt) << "it did not get that segment there";
+}
+
+/// Its edge has only just died, so the hint of room there is still believed.
+TEST(redirects, of_a_stock_player_that_comes_straight_back_go_to_another_site_and_then_end) {
+  match_day day({.sites = 3, .machines = 1});
+  day.fill(1);
+  session_claims session = day.audience.viewers.front().session;
+  while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
+    ++session.session.random;
+    day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
+  }
+  ++session.session.random;
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), 2);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), 1);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), std::nullopt);
+}
+
 TEST(redirects, from_a_drained_machine_go_on_however_fast_a_player_asks_for_parts) {
   match_day day({.sites = 1, .machines = 2});
   day.fill(1);

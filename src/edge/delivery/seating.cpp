@@ -92,6 +92,7 @@ void seating::review() {
   const std::pair before(std::exchange(link_ends_at_, {}), std::exchange(loop_ends_at_, {}));
   const double viewers = edge_.viewers.count();
   unseated_.Set(0);
+  link_has_slack_ = true;
   // Each has a picture, and may have sound.
   if (viewers > loop_viewers || 2 * sizes_.largest() * viewers > link_bytes) {
     seat_in_order(link_bytes, loop_viewers);
@@ -116,6 +117,7 @@ void seating::seat_in_order(double link_bytes, double loop_viewers) {
       bytes += live.emplace_back(rank_of(each), bytes_for(each)).second;
     }
   }
+  link_has_slack_ = bytes * segment_period_ms <= link_bytes * (segment_period_ms - on_time_ms);
   if (bytes <= link_bytes && static_cast<double>(live.size()) <= loop_viewers) {
     return;
   }

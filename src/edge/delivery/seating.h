@@ -24,6 +24,8 @@ class seating {
   void ready(const render::source_key& key, std::size_t bytes);
 
   [[nodiscard]] bool has_room_for_all() const { return !link_ends_at_ && !loop_ends_at_; }
+  /// By their real sizes, everyone's segments leave the link idle for `on_time_ms` of a period.
+  [[nodiscard]] bool link_has_slack() const { return link_has_slack_; }
   [[nodiscard]] bool link_carries(const viewer_slot& viewer) const {
     return !link_ends_at_ || rank_of(viewer) < *link_ends_at_;
   }
@@ -54,6 +56,7 @@ class seating {
   // The first for whom each has no room.
   std::optional<rank> link_ends_at_;
   std::optional<rank> loop_ends_at_;
+  bool link_has_slack_ = true;
   // Of playlists, the CDN's fetches and all else that is no viewer's segment.
   std::uint64_t other_bytes_ = 0;  // since the start
   double other_bytes_a_period_ = 0;

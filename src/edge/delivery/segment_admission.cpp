@@ -96,8 +96,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     // One who can be moved is better served now, and then sent to a place that is reserved for it.
     const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
-    // A stock player may have left any of its edges.
-    const bool guessed = !request.http.parameter("wait");
+    // A stock player may have left any of its edges. One behind a balancer goes wherever that sends it.
+    const bool guessed = !by_shared_url && !request.http.parameter("wait");
     elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, guessed}, stays,
                                                   absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {

@@ -8,10 +8,15 @@
 namespace touchline::edge {
 namespace {
 
-/// Stock players keep about three segments behind the newest, and one more while they fail over.
+/// Stock players keep about three segments behind the newest, and one more while they fail over. The time
+/// for which this edge has held a request does not count.
 bool is_behind_stock_players(const segment_request& request) {
   constexpr segment_number nearest_live = 5;
-  return request.number + nearest_live < request.match->next();
+  if (request.number + nearest_live >= request.match->next()) {
+    return false;
+  }
+  const auto later = request.match->find(request.number + nearest_live);
+  return !later || later->arrived_local_ms <= request.arrived_ms;
 }
 
 /// Its answer takes next to none of the link. The CDN has no ads or slates.
@@ -75,9 +80,9 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
                              .turns.allow(*request->match, request->number, request->part, now_ms));
   // A burst that nearly fills the period can overrun it, and those who are already behind should bear that.
   const bool far_behind = is_behind_stock_players(*request);
-  const bool urgent =
-      has_turn && !lost &&
-      (!far_behind || points_to_cdn(*request) || load_.burst_ms() <= segment_period_ms - on_time_ms);
+  const bool urgent = has_turn && !lost &&
+                      (!far_behind || points_to_cdn(*request) ||
+                       (seats_.link_has_slack() && load_.burst_ms() <= segment_period_ms - on_time_ms));
   // One who is only a little late keeps pace in its turns, after those who are on time. On an overfull edge
   // it would never catch up that way.
   request->in_turn = !request->by_cdn && (urgent || (has_turn && !far_behind && seats_.has_room_for_all()));
@@ -89,14 +94,17 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   return delivery_queue::lane::behind;
 }
 
-/// Seats fill the whole period, so a burst can overrun it. The last to have come should bear that.
+/// Seats fill the whole period, so a burst can overrun it. So can any long burst on a link whose rate is only
+/// estimated, before the seats are known. The last to have come should bear that.
 std::optional<millis> segment_handler::seat_of(id which) {
-  const segment_request* request =
-      seats_.has_room_for_all() && !edge_.cdn.configured() ? nullptr : held_.find(which);
+  const bool may_overrun =
+      !seats_.has_room_for_all() ||
+      (load_.stated_mbit_s() == 0 && load_.time_to_carry_ms(edge_.viewers.live_here()) > on_time_ms);
+  const segment_request* request = may_overrun || edge_.cdn.configured() ? held_.find(which) : nullptr;
   if (request != nullptr && points_to_cdn(*request) && !load_.short_of_processor()) {
     return std::nullopt;
   }
-  if (request == nullptr || seats_.has_room_for_all()) {
+  if (request == nullptr || !may_overrun) {
     return 0;
   }
   return seats_.has_seat(*request->viewer) ? request->viewer->seat.since_ms : std::nullopt;
