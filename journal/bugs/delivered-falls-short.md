@@ -30,6 +30,16 @@ On real processes, a joiner got two segments from an edge that had just been cut
 
 The first lease also [waits a moment for the mark's flush](power-loss-hid-the-first-deliveries.md). With only two replicas, a read quorum is one, which [can be the edge itself](one-of-two-replicas-lost-its-delivery-mark.md).
 
+**Tried: writing sooner.** In a simulation, an edge was killed 0.4 s after a viewer's 30th segment. A second viewer acknowledged each segment after 2 s, so none of theirs should ever be read as delivered.
+
+| A delivery waits | Counted, of 30 | Readings that had the second viewer's, of 292 |
+|---|---|---|
+| 5 to 10 s, as now | 25 | 0 |
+| 1 to 2 s | 29 | 1 |
+| 0.2 to 0.4 s | 30 | 233 |
+
+A player acknowledges later than that once it has a buffer. So a shorter wait makes the figure wrong in every match, to shrink a loss that is rare and is marked. It was not kept.
+
 **Options, by reading.** Writing each delivery at once would cost a write for each segment sent, for a figure that is no part of a bill. It would still lose those whose arrival a killed edge had yet to hear of, and writing before sending would count some that never arrived. Having the origins
 note which edges restarted would blame matches that such an edge never served, and miss a batch that was given up on.
 

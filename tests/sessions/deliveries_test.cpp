@@ -135,6 +135,15 @@ TEST_F(delivery_writing, goes_on_while_the_disks_are_full) {
 }
 
 TEST_F(delivery_writing, known_issue_looks_complete_if_the_power_fails_while_the_disks_are_slow) {
+  const auto disks = [&] {
+    std::vector<testing::disk_media::contents> all;
+    for (const node_id node : cluster.edges()) {
+      all.push_back(cluster[node].media.stored);
+    }
+    return all;
+  };
+  world.run_for(5000);
+  const auto with_no_viewer = disks();
   for (const node_id node : replicas) {
     cluster[node].media.latency_ms = 500;
   }
@@ -143,6 +152,7 @@ TEST_F(delivery_writing, known_issue_looks_complete_if_the_power_fails_while_the
   for (const node_id node : replicas) {
     cluster[node].media.latency_ms = 1;
   }
+  ASSERT_TRUE(disks() == with_no_viewer);
   restart_edges();
   const bool is_marked = incomplete();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_marked), "");
