@@ -11,8 +11,6 @@ The first hedge was capped at the deadline of 1.4 s, but the second was not. Wit
 | The edge had stalled for 0.33 s just before | 759 ms |
 | It had stalled for 0.33 or 0.48 s, and there was no standby | 1,445 and 814 ms |
 
-**Fix.** The second hedge goes at the deadline at the latest.
+**Fix.** The second hedge goes at the deadline at the latest. The player of `touchline watch` and `rehearse` had the same fault, and has the same fix.
 
-**What remains.** The player of `touchline watch` and `rehearse` still waits the whole stall. The crowd's simulations use it, and were not run with the change.
-
-**Test.** "a silent fallback does not put the next hedge off past the deadline", in `tests/web/patience.test.js`.
+**Tests.** "a silent fallback does not put the next hedge off past the deadline", in `tests/web/patience.test.js`, and `Patience.ASilentFallbackDoesNotPutTheNextHedgeOffPastTheDeadline`.

@@ -188,6 +188,16 @@ TEST_F(Patience, NeedsAStandby) {
   EXPECT_THAT(hedges(), Not(IsEmpty()));
 }
 
+TEST_F(Patience, ASilentFallbackDoesNotPutTheNextHedgeOffPastTheDeadline) {
+  live.leave(false);
+  viewer newcomer(group, *this, player_kind::live);  // its timers are long, and it has no standby yet
+  newcomer.attach({"http://a/v1/s/T", "http://b/v1/s/T", "http://c/v1/s/T"}, 5);
+  world.run_for(plain_deadline_ms - 10);
+  EXPECT_THAT(hedges(), ElementsAre("b 5.m4s hedge=1"));
+  world.run_for(20);
+  EXPECT_THAT(hedges(), ElementsAre("b 5.m4s hedge=1", "c 5.m4s hedge=1"));
+}
+
 TEST_F(Patience, IsAtMostTenSecondsAndIgnoresNonsense) {
   answer("a 5.m4s", {{"Touchline-Wait", "99999999"}});
   EXPECT_NEAR(last("a 5.m4s").wait_ms, 10'000, 10);

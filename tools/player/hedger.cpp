@@ -188,7 +188,8 @@ void hedger::suspect() {
   } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 &&
              pending() + (standby_.watching() ? 1 : 0) < max_early_hedges) {
     --budget_;
-    wake_at(now_ms + (send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms()));
+    const millis answer_ms = send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms();
+    wake_at(std::min(now_ms + answer_ms, deadline_ms_));
   } else {
     wake_at(deadline_ms_);
   }
