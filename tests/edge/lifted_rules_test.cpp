@@ -1,5 +1,5 @@
 // A viewer of parts who changes edge in the middle of a segment, just as its blackout is lifted.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "edge/simulated_cluster.h"
 #include "edge/simulated_network.h"
@@ -62,6 +62,15 @@ TEST_F(lifted_blackout, a_segment_that_began_with_a_slate_ends_with_one_at_any_e
   EXPECT_FALSE(is_slate(1, number + 1, 1)) << "that edge knows how the segment began";
   EXPECT_FALSE(is_slate(1, number + 2, 0));
   EXPECT_FALSE(is_slate(2, number + 2, 1)) << "the segment began after the blackout";
+}
+
+TEST_F(lifted_blackout, known_issue_a_segment_that_began_with_the_match_goes_on_with_it_at_any_edge) {
+  const segment_number number = cluster.published();
+  black_out(true);
+  black_out(false);
+  EXPECT_FALSE(is_slate(0, number, 0));
+  const bool is_held = is_slate(1, number, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_held), "");
 }
 
 }  // namespace

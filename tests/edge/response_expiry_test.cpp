@@ -120,6 +120,13 @@ TEST_F(response_expiry, spares_a_native_player_that_an_app_has_renamed) {
   EXPECT_TRUE(answer_to({{"User-Agent", "App/1"}, {"Accept", "*/*"}}).expires_ms);
 }
 
+/// It then sends no header that a script does not.
+TEST_F(response_expiry, known_issue_spares_androids_player_when_an_app_has_renamed_it) {
+  const auto answer =
+      answer_to({{"User-Agent", "App/1"}, {"Accept-Encoding", "identity"}, {"Connection", "Keep-Alive"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answer.finish_once_begun), "");
+}
+
 /// They are spared because any reset can stop them for good.
 TEST_F(response_expiry, known_issue_never_comes_to_ffmpeg_vlc_or_a_player_that_asks_for_a_range) {
   for (const http::http_field field : {http::http_field{"User-Agent", "Lavf/59.27.100"},

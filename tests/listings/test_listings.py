@@ -4,6 +4,7 @@ import os
 import re
 import select
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -60,6 +61,14 @@ class Recording(Case):
         output = f"-c copy -copyts -flush_packets 1 -f framecrc {frames}"
         words = f"ffmpeg -nostdin -v error {options} -i {url} {output}"
         return start(self.rig, words.split()), frames
+
+    def send_live(self, options: str, streams: str) -> "subprocess.Popen[bytes]":
+        """Starts ffmpeg as a new encoder."""
+        url = self.rig.cluster.origins[0].url + self.upload("POST", "/encoders").json()["path"]
+        words = f"ffmpeg -nostdin -v error -re {PICTURE} {options} {H264} -f hls -method PUT".split()
+        muxer = "-hls_segment_type fmp4 -master_pl_name master.m3u8".split()
+        login = ["-headers", f"Authorization: Bearer {self.rig.cluster.publisher_token}\r\n"]
+        return start(self.rig, [*words, "-var_stream_map", streams, *muxer, *login, url + "/%v.m3u8"])
 
     def frames_in(self, frames: Path) -> list[int]:
         rows = re.findall(r"^0, +(\d+), +\d+, +(\d+),", frames.read_text() if frames.exists() else "", re.M)
@@ -131,16 +140,17 @@ class Windows(Recording):
 
     def test_two_ffmpegs_of_a_session_keep_every_picture_through_a_long_gap_in_the_sound(self) -> None:
         self.start()
-        session, token = self.join(), self.rig.cluster.publisher_token
+        session = self.join()
         players: "list[tuple[subprocess.Popen[bytes], Path]]" = []
         for sound, seconds in ((True, 4), (False, 20), (True, 4)):
-            url = self.rig.cluster.origins[0].url + self.upload("POST", "/encoders").json()["path"]
             tracks = "-f lavfi -i sine -map 0 -map 1 -c:a ac3" if sound else ""
-            words = f"ffmpeg -nostdin -v error -re {PICTURE} {tracks} -t {seconds} {H264} -f hls -method PUT"
-            streams = ["-var_stream_map", "v:0,agroup:a a:0,agroup:a" if sound else "v:0"]
-            muxer = "-hls_segment_type fmp4 -master_pl_name master.m3u8".split()
-            login = ["-headers", f"Authorization: Bearer {token}\r\n"]
-            subprocess.run([*words.split(), *streams, *muxer, *login, url + "/%v.m3u8"], check=True)
+            encoder = self.send_live(
+                f"{tracks} -t {seconds}", "v:0,agroup:a a:0,agroup:a" if sound else "v:0"
+            )
+            self.assertEqual(encoder.wait(), 0)
+            if not sound:
+                with self.known_issue():  # the picture should not wait for the sound to return
+                    self.assertGreater(len(self.frames_in(players[0][1])), 20 * 6)
             if not players:
                 players = [self.record(session + "/manifest.mpd?start=0", name) for name in "ab"]
                 until(lambda: all(frames.exists() for _, frames in players))
@@ -218,6 +228,32 @@ class KnownIssues(Recording):
         self.assertIn(2 * 20, self.frames_in(frames))
         with self.known_issue():
             self.assertEqual(self.frames_in(frames), list(range(5 * 20)))
+
+    def test_known_issue_mpv_shows_every_frame_through_a_change_of_commentary_in_dash(self) -> None:
+        self.start()
+        session, log, commands = self.join(), self.rig.folder / "mpv.log", self.rig.folder / "mpv.sock"
+        streams = "v:0,agroup:a a:0,agroup:a,language:en a:1,agroup:a,language:es"
+        encoder = self.send_live("-f lavfi -i sine -map 0 -map 1 -map 1 -t 20", streams)
+        self.get(session + "/1.m4s")
+        options = "--no-config --really-quiet --vo=null --ao=null --vf=lavfi=[showinfo]"
+        words = f"mpv {options} --log-file={log} --input-ipc-server={commands} {session}/manifest.mpd?start=0"
+        player = start(self.rig, words.split())
+
+        def shown() -> int:
+            return log.read_text().count("pts_time:") if log.exists() else 0
+
+        until(lambda: shown() >= 10)
+        with socket.socket(socket.AF_UNIX) as line:
+            line.connect(str(commands))
+            line.sendall(b"set aid 2\n")
+            until(lambda: "Track switched" in log.read_text())
+        if encoder.poll() is not None or shown() > 60:
+            self.skipTest("this host was so slow that mpv had read nearly all of the match")
+        self.assertEqual(encoder.wait(), 0)
+        segments = self.upload("POST", "/end").json()["segments"]
+        player.wait(60)
+        with self.known_issue():
+            self.assertEqual(shown(), 20 * segments)
 
     def test_known_issue_a_browsers_first_playlist_has_three_target_durations(self) -> None:
         self.start()

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { startPlayer } from "./dash_players.js";
 import { callOrigin, createMatch, encode, readClusterFile } from "./publisher.js";
 import { CATALOGUE, record } from "./subtitled_match.js";
@@ -37,22 +38,42 @@ test("stock players", { concurrency: 3 }, async (t) => {
   const cases = [];
   const check = (name, body) => cases.push(t.test(name, body));
 
-  check("dash.js and Shaka go on past sound that is missing", async (t) => {
-    const joined = await create("gap");
-    // No silence is made at this rate.
-    const loud = [`${PICTURE} -f lavfi -i sine=r=8000 -t 4 -map 0 -map 1`, "v:0,agroup:a a:0,agroup:a"];
-    for (const each of [loud, [`${PICTURE} -t 4`, "v:0"], loud]) await encodeFor("gap", ...each);
-    const { segments } = await (await callOrigin(cluster, "publisher", "POST", "gap/end")).json();
+  /** A match that has ended, and lacks its sound after the first 4 s. It must be sound that gets no silence. */
+  async function withGap(match, gapS, sine) {
+    const joined = await create(match);
+    const loud = [`${PICTURE} -f lavfi -i ${sine} -t 4 -map 0 -map 1`, "v:0,agroup:a a:0,agroup:a"];
+    for (const each of [loud, [`${PICTURE} -t ${gapS}`, "v:0"], loud]) await encodeFor(match, ...each);
+    const { segments } = await (await callOrigin(cluster, "publisher", "POST", `${match}/end`)).json();
     const sound = `${joined.urls[0]}/tracks/1/live.m3u8`;
     await eventually("the end", async () => (await textAt(sound)).includes("ENDLIST"));
     assert.match(await textAt(sound), /EXT-X-GAP/);
-    const plays = async (name) => {
-      const player = await startPlayer(t, cluster, name, joined);
+    return { joined, segments };
+  }
+  const withoutLongerGoal = without(/player\.addEventListener\("buffering".*\n/);
+
+  check("with the manual's code, Shaka goes on past a gap that is longer than its buffer", async (t) => {
+    const { joined, segments } = await withGap("long-gap", 14, "sine=r=48000 -c:a libopus");
+    const bare = await startPlayer(t, cluster, "Shaka", joined, { edit: withoutLongerGoal });
+    await bare.shows(1);
+    const guided = await startPlayer(t, cluster, "Shaka", await cluster.join("long-gap"));
+    await guided.shows(segments - 1);
+    const { shown, errors } = await guided.log();
+    assert.deepEqual([shown[0].segment, errors], [0, []]);
+    await t.test("known issue: and as it comes", async () => {
+      const { segment } = (await bare.log()).shown.at(-1);
+      knownIssue(() => assert.ok(segment >= segments - 2));
+    });
+  });
+
+  check("dash.js and Shaka go on past sound that is missing", async (t) => {
+    const { joined, segments } = await withGap("gap", 4, "sine=r=8000");
+    const plays = async (name, edit) => {
+      const player = await startPlayer(t, cluster, name, joined, { edit });
       await player.shows(segments - 1);
       const { shown, errors } = await player.log();
       assert.deepEqual([shown[0].segment, errors], [0, []], name);
     };
-    await Promise.all([plays("dash.js"), plays("Shaka")]);
+    await Promise.all([plays("dash.js"), plays("Shaka", withoutLongerGoal)]);
   });
 
   check("with the manual's code, Shaka goes on if the browser ignores its first seek", async (t) => {
@@ -147,6 +168,28 @@ test("stock players", { concurrency: 3 }, async (t) => {
     await match.end();
     await player.page.evaluate(() => (document.querySelector("video").playbackRate = 4));
     await player.until(hasEnded);
+  });
+
+  check("known issue: hls.js shows the slate 4 s after a blackout", async (t) => {
+    const match = await createMatch(cluster, "barred", await encode(cluster, "barred", Array(5).fill(6)));
+    await match.publish(4);
+    const other = await cluster.join("barred");
+    const { page, until } = await startPlayer(t, cluster, "hls.js", await cluster.join("barred"));
+    await until(() => {
+      const { buffered, paused } = document.querySelector("video");
+      return !paused && buffered.length > 0 && buffered.end(0) > 23.5;
+    });
+    await cluster.command("rights", "barred", "--allow", "GB");
+    const isSlate = async () => (await fetch(`${other.urls[0]}/3.m4s`)).headers.has("Touchline-Blackout");
+    await eventually("the blackout", isSlate);
+    const playedS = () => page.evaluate(() => document.querySelector("video").currentTime);
+    const [ruledAt, fromS, fourSeconds] = [performance.now(), await playedS(), sleep(4000)];
+    await match.publish(1);
+    await fourSeconds;
+    const toS = await playedS();
+    if (fromS > 15 || performance.now() - ruledAt > 8000)
+      return t.skip("this host is so slow that the buffer ran out");
+    knownIssue(() => assert.ok(toS >= 24));
   });
 
   check("known issue: Shaka plays one commentary in the video's files and one in its own", async (t) => {
