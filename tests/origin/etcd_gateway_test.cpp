@@ -132,6 +132,23 @@ TEST_F(EtcdGateway, AFarMembersLateAnswerDoesNotKeepCallsFromTheOwnOne) {
   EXPECT_EQ(members[0].bodies.size(), 2U);
 }
 
+TEST_F(EtcdGateway, NorDoesOneToACallThatTheOwnOneRefusedDuringAnElection) {
+  cluster::cluster_map map;
+  map.set_origin_rtt_ms(200);
+  gateway->set_timings(cluster::origin_timings(map));
+  members[0].answer = [](auto, http::response_handle reply) { refuse(reply, "etcdserver: leader changed"); };
+  read();
+  ASSERT_TRUE(run_until(loop, [this] { return !members[1].replies.empty(); }));
+  members[0].answer = members[1].answer = [](auto, auto reply) { succeed(reply, 2); };
+  read();
+  ASSERT_TRUE(ended(1));
+  succeed(members[1].replies.front(), 2);
+  ASSERT_TRUE(ended(2));
+  read();
+  ASSERT_TRUE(ended(3));
+  EXPECT_EQ(members[0].bodies.size(), 3U);
+}
+
 TEST_F(EtcdGateway, AnErrorStaysWithItsOwnCall) {
   for (fake_member& each : members) {
     each.answer = [](std::string_view body, http::response_handle reply) {

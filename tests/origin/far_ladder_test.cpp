@@ -153,5 +153,27 @@ TEST_P(FarLadder, LosesNoFrameAndStallsNoViewerWithTheLiveEncodersRegion) {
 
 INSTANTIATE_TEST_SUITE_P(, FarLadder, ::testing::ValuesIn(testing::seeds(6)));
 
+using FarBacklog = FarLadder;
+
+TEST_P(FarBacklog, OfATwinIsSoonWorkedOffAndItCanThenTakeOver) {
+  encode(region(0));
+  play(6000);
+  encode(region(1));
+  play(10'000);
+  simulated_ingest* const twin = running.back();
+  ASSERT_TRUE(twin->stands_by());
+  running.pop_back();
+  play(26'000);
+  running.push_back(twin);
+  play(5000);
+  EXPECT_LE(twin->backlog(), 2U);
+  lose_for_a_while(region(0), true);
+  play(4000);
+  expect_every_frame_once();
+  EXPECT_LE(longest_wait_ms, 2 * segment_period_ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FarBacklog, ::testing::ValuesIn(testing::seeds(2)));
+
 }  // namespace
 }  // namespace touchline::origin

@@ -124,7 +124,9 @@ struct ladder_encoder {
   bool ends = false;
   /// How late each segment is uploaded. Nothing if it is lost.
   std::function<std::optional<millis>(char, int)> lateness_ms = [](char, int) { return 0; };
-  /// The same for playlists and inits.
+  /// It spends that time on an origin that does not answer, and says so.
+  bool retries = false;
+  /// How late playlists and inits are.
   std::function<millis()> other_lateness_ms = [] { return 0; };
   /// Tags for its master playlist, up to their URI, in place of the usual ones.
   std::map<char, std::string> tags;
@@ -169,12 +171,14 @@ class Ladder : public ::testing::Test {
   }
   static submission upload_of(const publish_queue& at, const ladder_encoder& from, std::size_t track,
                               int number) {
+    const millis age_ms = from.retries ? from.lateness_ms(from.streams[track], number).value_or(0) : 0;
     const std::string shows = number < from.black_segments ? "black" : from.source;
     return upload_segment(at, "final",
                           {.path = from.folder + from.file(track, number),
                            .init_name = from.in_order ? fmt::format("init_{}.mp4", track) : "",
                            .in_order = from.in_order,
-                           .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number)},
+                           .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number),
+                           .age_ms = age_ms},
                           from.segment(track, number));
   }
   void encode_track(const ladder_encoder& from, std::size_t track, millis seconds) {
@@ -666,6 +670,42 @@ TEST_P(Twins, LoseNothingWhenEitherRunsFarAheadWithItsBacklog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Twins, ::testing::Range(0U, 30U));
+
+class FarTwins : public LadderBetweenRegions {
+ protected:
+  ladder_encoder twin() {
+    return {.streams = "HLE",
+            .folder = encoder::new_id(head(), "twin") + "/",
+            .in_order = true,
+            .stagger_ms = 0,
+            .source = "feed"};
+  }
+};
+
+TEST_F(FarTwins, TimeSpentOnALostOriginCountsAsWaitingForTheLiveEncoder) {
+  encode(twin(), 12);
+  ladder_encoder other = twin();
+  other.started_ms = 100;
+  other.lateness_ms = [](char, int number) { return number == 6 ? 1100 : 0; };
+  other.retries = true;
+  encode(other, 20);
+  ASSERT_EQ(play().at(0), names('H', 0, 5) + " | " + names('H', 6, 9));
+  EXPECT_LT(sealed_ms(6) - 15'200, 3 * rig.layout.rtt_ms)
+      << "its bytes take a round trip, and its first track one";
+}
+
+TEST_F(FarTwins, AnOriginTakesALadderAfterAnElectionWithoutReadingEtcdFirst) {
+  rig.etcd(0).one_way_ms += rig.layout.rtt_ms / 2;  // the leader is elsewhere
+  ladder_encoder live = twin();
+  live.lateness_ms = [](char, int number) { return number == 6 ? 1500 : 0; };
+  encode(live, 20);
+  plan.emplace(13'000, [this] { rig.etcd(0).reachable = false; });
+  plan.emplace(15'500, [this] { rig.etcd(0).reachable = true; });
+  plan.emplace(15'501, [this] { EXPECT_FALSE(rig.feed(0).current()); });
+  ASSERT_EQ(play().at(0), names('H', 0, 9));
+  EXPECT_LT(sealed_ms(6) - 15'500, 4 * rig.layout.rtt_ms)
+      << "its bytes take a round trip, and its first track two";
+}
 
 TEST_F(Twins, AreKnownByTimestampsThatCountFrom1970) {
   ladder_encoder live = twin("PR", 0, "");

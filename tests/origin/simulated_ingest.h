@@ -52,9 +52,11 @@ class simulated_ingest {
   [[nodiscard]] node_id home() const { return options_.home; }
   [[nodiscard]] bool stands_by() const { return stands_by_; }
 
+  [[nodiscard]] std::size_t backlog() const { return queue_.size(); }
+
   /// For each few milliseconds in which it runs.
   void tick(const std::set<node_id>& reachable) {
-    while (rig_.wall_ms() >= options_.source_began_ms + (((first_ * parts) + made_ + 1) * part_ms)) {
+    while (rig_.wall_ms() >= made_ms() + part_ms) {
       make_part();
     }
     while (!queue_.empty() &&
@@ -84,11 +86,12 @@ class simulated_ingest {
     std::size_t sent = 0;
   };
   struct file {
-    std::function<submission(const publish_queue&)> whole;  // null if it is in parts
+    std::function<submission(const publish_queue&, const segment_label&)> whole;  // null if it is in parts
     segment_label label;
     std::vector<std::string> chunks;
     std::map<node_id, attempt> attempts;
-    std::optional<node_id> next;
+    std::vector<node_id> order;  // in which origins are asked, from the next
+    millis finished_ms = 0;      // when its newest bytes were made
     millis moved_ms = 0;
     bool answered = false;
   };
@@ -125,10 +128,16 @@ class simulated_ingest {
             .source_frame = std::to_string(first_ + index)};
   }
 
+  /// When the newest part was due.
+  [[nodiscard]] millis made_ms() const {
+    return options_.source_began_ms + (((first_ * parts) + made_) * part_ms);
+  }
+
   void add_for_each_track(bool together, const std::function<file(int track)>& make) {
     for (int track = 0; track < (options_.in_parts ? 1 : tracks); ++track) {
       (together && track > 0 ? queue_.back() : queue_.emplace_back())
           .push_back(std::make_shared<file>(make(track)));
+      queue_.back().back()->finished_ms = made_ms();
     }
   }
 
@@ -137,13 +146,13 @@ class simulated_ingest {
       const std::string& all = video(false).init;
       return file{[label = init_label{folder_ + label_of(track, 0).init_name, options_.in_parts},
                    bytes = options_.in_parts ? all : media::split_init(all).at(track).bytes](
-                      const publish_queue& at) { return upload_init(at, "final", label, bytes); }};
+                      const publish_queue& at, auto&) { return upload_init(at, "final", label, bytes); }};
     });
   }
 
   void add_playlists() {
     const auto playlist = [this](const std::string& name, const media::hls_playlist& content) {
-      return file{[path = folder_ + name, content](const publish_queue& at) {
+      return file{[path = folder_ + name, content](const publish_queue& at, auto&) {
         return upload_playlist(at, "final", path, content);
       }};
     };
@@ -164,8 +173,10 @@ class simulated_ingest {
       for (int part = 0; part < parts; ++part) {
         bytes += part_of(track, (index * parts) + part);
       }
-      const segment_label label = label_of(track, index);
-      return file{[=](const publish_queue& at) { return upload_segment(at, "final", label, bytes); }, label};
+      return file{[=](const publish_queue& at, const segment_label& label) {
+                    return upload_segment(at, "final", label, bytes);
+                  },
+                  label_of(track, index)};
     });
     if (index == 0) {
       add_playlists();
@@ -183,6 +194,7 @@ class simulated_ingest {
     }
     if (options_.in_parts && !queue_.empty()) {
       queue_.back().front()->chunks.push_back(part_of(0, part));
+      queue_.back().front()->finished_ms = made_ms();
     } else if (!options_.in_parts && made_ % parts == 0) {
       add_whole_segment(part / parts);
     }
@@ -190,9 +202,14 @@ class simulated_ingest {
 
   void send(const std::shared_ptr<file>& each, node_id first, const std::set<node_id>& reachable) {
     const bool has_lost_origin = !each->whole && each->attempts.empty();
-    if (!each->next || has_lost_origin || rig_.wall_ms() - each->moved_ms >= patience_ms) {
-      const node_id to = each->next.value_or(first);
-      each->next = (to + 1) % 3;
+    if (each->order.empty() || has_lost_origin || rig_.wall_ms() - each->moved_ms >= patience_ms) {
+      if (each->order.empty()) {
+        each->order = {home(), static_cast<node_id>((home() + 1) % 3),
+                       static_cast<node_id>((home() + 2) % 3)};
+        std::ranges::stable_partition(each->order, [first](node_id id) { return id == first; });
+      }
+      const node_id to = each->order.front();
+      std::ranges::rotate(each->order, each->order.begin() + 1);
       each->moved_ms = rig_.wall_ms();
       if (reachable.contains(to) && !each->attempts.contains(to)) {
         ask(each, to);
@@ -224,8 +241,9 @@ class simulated_ingest {
       }
     };
     attempt& made = each->attempts[to];
+    each->label.age_ms = each->whole || each->chunks.size() == parts ? rig_.wall_ms() - each->finished_ms : 0;
     if (each->whole) {
-      at.submit(each->whole(at), on_answer);
+      at.submit(each->whole(at, each->label), on_answer);
       return;
     }
     made.sink =

@@ -4,8 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <deque>
 
+#include "http/http_server.h"
 #include "io/socket.h"
+#include "support/io_harness.h"
 
 namespace touchline::publishing {
 namespace {
@@ -96,6 +99,37 @@ TEST_F(SlowUpload, TheOriginsAreBlamedOnlyOnceTheBodysOwnStallIsOver) {
   EXPECT_EQ(hang_up_often(), "");
   client.append("b", true);
   EXPECT_NE(hang_up_often().find("no origin is taking uploads"), std::string::npos);
+}
+
+TEST(OriginClient, GoesFromASilentOriginToTheNearestAndSaysHowOldTheBodyIs) {
+  io::loop loop;
+  std::array<int, 3> statuses{503, 200, 0};  // 0 for silence
+  std::vector<std::pair<std::size_t, std::string>> asked;
+  std::deque<http::http_server> origins;
+  std::vector<std::string> urls;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    origins.emplace_back(loop, http::http_server_options{.listen = "127.0.0.1:0"},
+                         [&, index](const http::request& request, const http::response_handle& reply) {
+                           asked.emplace_back(index, request.header("Touchline-Age"));
+                           if (statuses.at(index) != 0) {
+                             reply.respond({.status = statuses.at(index)});
+                           }
+                         });
+    urls.push_back(fmt::format("http://127.0.0.1:{}", origins.back().port()));
+  }
+  origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
+  const auto put = [&] {
+    asked.clear();
+    client.send({.verb = "PUT", .target = "/", .body = "a", .age_ms = 1000}, [](int, const std::string&) {});
+    return harness::run_until(loop, [&] { return !client.busy(); });
+  };
+  ASSERT_TRUE(put());
+  statuses = {200, 0, 200};
+  ASSERT_TRUE(put());
+  ASSERT_GE(asked.size(), 2U);
+  EXPECT_EQ(asked[0].first, 1U);
+  EXPECT_EQ(asked[1].first, 0U);
+  EXPECT_GE(std::stoi(asked[1].second), 1500);
 }
 
 }  // namespace

@@ -40,9 +40,11 @@ void uploader::continue_file(const hls_file& more) {
   if (!queue_.empty() && queue_.back().file.name == more.name) {
     queue_.back().file.bytes += more.bytes;
     queue_.back().file.unfinished = more.unfinished;
+    queue_.back().since_ms = clock_.now_ms();
   } else if (origins_.busy() && sending_.front().file.name == more.name) {
     sending_.front().file.bytes += more.bytes;
     sending_.front().file.unfinished = more.unfinished;
+    sending_.front().since_ms = clock_.now_ms();
     origins_.append(more.bytes, !more.unfinished);
   }
 }
@@ -85,12 +87,13 @@ void uploader::send_next() {
   std::vector<publishing::origin_request> requests;
   requests.reserve(sending_.size());
   for (const waiting_file& each : sending_) {
-    requests.push_back(request_for(each.file));
+    requests.push_back(request_for(each));
   }
   origins_.send_together(std::move(requests), std::bind_front(&uploader::on_answers, this));
 }
 
-publishing::origin_request uploader::request_for(const hls_file& file) {
+publishing::origin_request uploader::request_for(const waiting_file& waiting) {
+  const hls_file& file = waiting.file;
   std::string headers = "Touchline-In-Order: 1\r\n" + options_.headers + file.headers;
   if (file.captured_ms) {
     headers += fmt::format("Touchline-Captured: {}\r\n", *file.captured_ms);
@@ -101,7 +104,7 @@ publishing::origin_request uploader::request_for(const hls_file& file) {
   const std::string init = file.name.substr(0, file.name.find('_')) + "_init.mp4";
   if (file.name == init || is_playlist(file)) {
     std::erase_if(setup_files_, is_called(file.name));
-    setup_files_.push_back({file});
+    setup_files_.push_back(waiting);
   } else if (std::ranges::any_of(setup_files_, is_called(init))) {
     headers += fmt::format("Touchline-Init: {}\r\n", init);
   }
@@ -110,7 +113,8 @@ publishing::origin_request uploader::request_for(const hls_file& file) {
           .headers = std::move(headers),
           .body = file.bytes,
           .expected_refusal = 409,
-          .unfinished = file.unfinished};
+          .unfinished = file.unfinished,
+          .age_ms = file.unfinished ? 0 : clock_.now_ms() - waiting.since_ms};
 }
 
 void uploader::on_answers(const std::vector<publishing::origin_client::answer>& answers) {

@@ -41,13 +41,13 @@ class uploader {
 
   struct waiting_file {
     hls_file file;
-    millis since_ms = 0;
+    millis since_ms = 0;  // when its newest bytes came
   };
 
   void continue_file(const hls_file& more);
   void drop_stale_files();
   void send_next();
-  publishing::origin_request request_for(const hls_file& file);
+  publishing::origin_request request_for(const waiting_file& waiting);
   void on_answers(const std::vector<publishing::origin_client::answer>& answers);
   void on_answer(const std::string& name, int status, const std::string& body);
   void conclude(std::string error);

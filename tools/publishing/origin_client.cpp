@@ -46,7 +46,7 @@ origin_client::origin_client(io::loop& owner, const std::vector<std::string>& or
 }
 
 void origin_client::set_origins(const std::vector<std::string>& origins) {
-  const std::string first = routes_.empty() ? "" : routes_[next_].origin;
+  const std::string first = routes_.empty() ? "" : routes_[preferred_].origin;
   std::erase_if(routes_, [&](const route& each) { return std::ranges::count(origins, each.origin) == 0; });
   for (const std::string& origin : origins) {
     if (std::ranges::count(routes_, origin, &route::origin) == 0) {
@@ -54,7 +54,7 @@ void origin_client::set_origins(const std::vector<std::string>& origins) {
     }
   }
   const auto kept = std::ranges::find(routes_, first, &route::origin);
-  next_ = kept == routes_.end() ? 0 : static_cast<std::size_t>(kept - routes_.begin());
+  preferred_ = kept == routes_.end() ? 0 : static_cast<std::size_t>(kept - routes_.begin());
 }
 
 void origin_client::send(origin_request request, callback done) {
@@ -65,7 +65,7 @@ void origin_client::send(origin_request request, callback done) {
   chunked_ = request_.unfinished;
   done_ = std::move(done);
   began_ms_ = appended_ms_ = loop_.now_ms();
-  failures_ = origins_failures_ = 0;
+  turns_ = failures_ = origins_failures_ = 0;
   refusal_.reset();
   for (route& each : routes_) {
     each.failed = false;
@@ -87,9 +87,9 @@ void origin_client::send_together(std::vector<origin_request> requests,
     helpers_.back()->moved_ms_ = moved_ms_;
   }
   // Writes to one match race unless they go through one origin.
-  for (const std::string first = routes_[next_].origin; const auto& helper : helpers_) {
+  for (const std::string first = routes_[preferred_].origin; const auto& helper : helpers_) {
     const auto same = std::ranges::find(helper->routes_, first, &route::origin);
-    helper->next_ =
+    helper->preferred_ =
         same == helper->routes_.end() ? 0 : static_cast<std::size_t>(same - helper->routes_.begin());
   }
   for (std::size_t index = 0; index < requests.size(); ++index) {
@@ -106,7 +106,8 @@ void origin_client::send_together(std::vector<origin_request> requests,
 void origin_client::ask_next() {
   retry_timer_.stop();
   for (std::size_t tried = 0; tried < routes_.size(); ++tried) {
-    const std::size_t index = std::exchange(next_, (next_ + 1) % routes_.size());
+    const std::size_t turn = turns_++ % routes_.size();
+    const std::size_t index = turn == 0 ? preferred_ : turn - (turn <= preferred_ ? 1 : 0);
     if (!std::exchange(routes_[index].asking, true)) {
       ask(index);
       return;
@@ -121,9 +122,12 @@ void origin_client::ask(std::size_t index) {
     http_.tls = current.tls;
     to.connection = std::make_unique<http::http_connection>(loop_, to.origin, http_);
   }
-  const std::string headers =
+  std::string headers =
       fmt::format("Authorization: Bearer {}\r\n{}{}", request_.token.empty() ? current.token : request_.token,
                   request_.headers, request_.unfinished ? "Prefer: processing\r\n" : "");
+  if (request_.age_ms && !request_.unfinished) {
+    headers += fmt::format("Touchline-Age: {}\r\n", *request_.age_ms + loop_.now_ms() - appended_ms_);
+  }
   to.owed_through_bytes.reset();
   to.reported_ms = 0;
   to.bytes_before_body = to.acknowledged_bytes = to.connection->acknowledged_bytes();
@@ -250,7 +254,7 @@ void origin_client::stop_asking(std::size_t answered) {
       other.connection->abort();
     }
   }
-  next_ = answered;
+  preferred_ = answered;
 }
 
 void origin_client::finish(std::size_t index, int status, const std::string& body) {

@@ -1,8 +1,8 @@
 // One request at a time to whichever origin will answer it. On an error or a 5xx it goes to the next origin,
 // and after 500 ms of silence to the next as well. It never gives up, and the origin that answered gets the
-// next request first. Every request of the publishing API can be repeated, so the duplicates are harmless.
-// Silence counts from the last byte that was acknowledged, since a copy would only slow an upload that is
-// moving.
+// next request first. The others follow in the order given, which is the nearest first. Every request of the
+// publishing API can be repeated, so the duplicates are harmless. Silence counts from the last byte that was
+// acknowledged, since a copy would only slow an upload that is moving.
 //
 // A frozen origin's kernel still acknowledges bytes. So while a body is unfinished, the origin is asked to
 // send 102 for each part, and silence counts from when it had all of a part that it has not yet reported.
@@ -43,6 +43,8 @@ struct origin_request {
   /// slow busy origins further.
   bool can_wait = false;
   bool heeds_retry_after = false;  // once every origin has failed it
+  /// How long the publisher has had all of the body, if each attempt is to say so. 0 if it is unfinished.
+  std::optional<millis> age_ms;
 };
 
 /// What a refusal's body says.
@@ -112,9 +114,10 @@ class origin_client {
   http::http_client_options http_;
   credential_source publisher_;
   std::vector<route> routes_;
-  std::size_t next_ = 0;
-  millis began_ms_ = 0;  // of the present request, as are the next four
+  std::size_t preferred_ = 0;
+  millis began_ms_ = 0;  // of the present request, as are the next five
   millis appended_ms_ = 0;
+  std::size_t turns_ = 0;  // that origins have had to be asked
   std::size_t failures_ = 0;
   std::size_t origins_failures_ = 0;  // not those of an upload whose own source has stalled
   std::optional<refusal> refusal_;    // the first

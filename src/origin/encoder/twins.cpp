@@ -17,6 +17,8 @@ namespace {
 
 /// Spans are rounded to milliseconds. This is less than half of the shortest frame.
 constexpr millis rounding_ms = 5;
+/// A run still knows its segments after a hole of this length, however its pace has changed.
+constexpr millis max_unrecorded_ms = 10'000;
 
 /// Whether both have since brought one stretch of picture, under different names.
 bool have_parted(const encoder_run& live, const encoder_run& run, const media_span& last_shared,
@@ -182,9 +184,11 @@ format_and_language format_of(const encoder_state& state, const encoder_run& run
   return {run.init().format(), describe_track(state, run.init()).language()};
 }
 
-/// The wait of an unfinished copy is counted in parts, by may_open().
+/// The wait of an unfinished copy is counted in parts, by may_open(). That of a whole one began when its
+/// encoder had made it, since it may have been held up by the very fault that took the live encoder.
 bool has_waited(const encoder_state& state, const staged_segment& copy, millis now_ms) {
-  return copy.unfinished() || now_ms - copy.arrived_ms() >= twin_wait_ms + state.distance_ms();
+  return copy.unfinished() ||
+         now_ms - copy.arrived_ms() + copy.age_ms() >= twin_wait_ms + state.distance_ms();
 }
 
 /// Whether the twin has yet to send a commentary that this copy lacks, and had it when it last did. That is
@@ -250,6 +254,14 @@ bool is_spent(const encoder_run& run, const queued_segment& offered, millis unti
   }
   return offered.segment->parts_stand_alone() ? offered.span.end_ms() <= until_ms + rounding_ms
                                               : starts_before(offered.span, until_ms);
+}
+
+bool needs_no_record(const encoder_state& state, const encoder_run& run, const staged_segment& spent,
+                     millis now_ms) {
+  const auto span = span_of(spent, run.init());
+  const bool next_is_made = spent.age_ms() >= period_ms(run);
+  return span && next_is_made && now_ms - run.heard_ms() < period_ms(run) &&
+         span->end_ms() - newest_span(run).end_ms() <= max_unrecorded_ms && shown_until_ms(state, run);
 }
 
 bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,

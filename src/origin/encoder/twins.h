@@ -30,6 +30,11 @@ bool leaves_no_hole(const media_span& span, millis until_ms);
 /// Whether none of a twin's segment can be used without repeating picture.
 bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms);
 
+/// Whether a twin's spent segment can be refused without a write. Those of a whole backlog would each take
+/// the match's head from under the live encoder's seal. `run` is as it has been stored.
+bool needs_no_record(const encoder_state& state, const encoder_run& run, const staged_segment& spent,
+                     millis now_ms);
+
 /// Whether this copy is flawed, and a twin may yet bring a better one. It is flawed if it or its ladder's
 /// sound has filler, or if it may be the short last segment of an encoder that has stopped. Sound alone is
 /// waited for too. An unfinished copy is given with its expected span.

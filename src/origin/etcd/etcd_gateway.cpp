@@ -212,10 +212,14 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
     return;
   }
   if (result.answered()) {
-    // An answer to a first copy says nothing against a member that has been preferred since it was sent.
-    if (!from.retired && (which.second > 0 || preferred_->down)) {
+    // An answer to a first copy says nothing against a member that has been preferred since it was sent, nor
+    // does any against one that has answered a later call.
+    const auto kind = found->second->kind;
+    const bool outran = which.second > 0 && (preferred_->*kind).newest_answered < which.first;
+    if (!from.retired && (outran || preferred_->down)) {
       preferred_ = &from;
     }
+    (from.*kind).newest_answered = std::max((from.*kind).newest_answered, which.first);
     note_term(result.term);
     finish(which.first, std::move(result));
   } else {

@@ -44,6 +44,7 @@ class etcd_gateway final : public etcd {
   /// A member's open reads, or its open writes. Reads have room of their own, as they tell of an election.
   struct quota {
     std::size_t open = 0;
+    std::uint64_t newest_answered = 0;  // call
     rpc::retry_budget retries;
   };
   struct member {

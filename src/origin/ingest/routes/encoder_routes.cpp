@@ -90,6 +90,12 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
   if (!playlists.empty() && playlists != "whole") {
     return publish_result{400, "Touchline-Playlists is `whole`, or is left out."};
   }
+  const std::string_view age = request.header("Touchline-Age");
+  const auto age_ms = admin::parse_number(age);
+  if (!age.empty() && !age_ms) {
+    return publish_result{400, "Touchline-Age is a number of milliseconds."};
+  }
+  label.segment.age_ms = static_cast<millis>(std::min(age_ms.value_or(0), max_delay_ms));
   label.segment.whole_playlists = !playlists.empty();
   label.segment.source_frame = request.header("Touchline-Source-Frame");
   label.segment.init_name = request.header("Touchline-Init");

@@ -176,12 +176,20 @@ std::optional<blob> encoder_request::drop_shown_parts(const match_metadata& matc
 
 bool encoder_request::all_take_bands(const match_metadata& match, const encoder_state& state,
                                      const encoder::track_set& tracks) {
-  return std::ranges::all_of(tracks.taken, [&](const encoder::taken_segment& taken) {
+  bool all_fit = true;
+  bool refused = false;
+  for (const encoder::taken_segment& taken : tracks.taken) {
     const encoder_run& run = *encoder::find_run(state, taken.segment.run());
-    return !encoder::can_lead(state, run.init()) || taken.segment.verified_init() == run.init().hash() ||
-           takes_bands(match, {run.init().hash(), encoder::is_multiplex(run), {taken.segment.hash()}},
-                       [&](const publish_result& refusal) { unstage(match, taken.segment, refusal); });
-  });
+    if (!refused && !answered() && encoder::can_lead(state, run.init()) &&
+        taken.segment.verified_init() != run.init().hash()) {
+      all_fit &= takes_bands(match, {run.init().hash(), encoder::is_multiplex(run), {taken.segment.hash()}},
+                             [&](const publish_result& refusal) {
+                               refused = true;
+                               unstage(match, taken.segment, refusal);
+                             });
+    }
+  }
+  return all_fit;
 }
 
 bool encoder_request::secure_parts(std::string_view bytes, std::uint32_t planned) {

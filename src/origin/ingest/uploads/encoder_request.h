@@ -46,6 +46,7 @@ class encoder_request : public sealing {
   [[nodiscard]] millis arrived_ms() const { return cluster_time_ms() - age_ms(); }
   [[nodiscard]] publish_result accepted(int status) const;
   void settle(head_draft& draft) const;
+  void report(const dropped_segments& dropped) const;
   void save(const match_metadata& match, head_draft draft, const publish_result& result);
   /// Seals the segment with this id, if it is the one that is due. `first_parts` is for a segment of which
   /// those are all that has come, and which is left open.
@@ -59,6 +60,7 @@ class encoder_request : public sealing {
   /// Takes the parts that viewers have had off a twin's staged segment, and gives the rest once that is safe.
   std::optional<blob> drop_shown_parts(const match_metadata& match, encoder_state& state,
                                        const staged_segment& segment, const blob& whole);
+  /// Those that have yet to be verified are begun together, as viewers are waiting.
   bool all_take_bands(const match_metadata& match, const encoder_state& state,
                       const encoder::track_set& tracks);
   /// True once all that the seal names is safe: silences, and segments with their late starts added.
@@ -67,7 +69,6 @@ class encoder_request : public sealing {
   bool secure_parts(std::string_view bytes, std::uint32_t planned);
   void unstage(const match_metadata& match, const staged_segment& segment, const publish_result& refusal);
   void sign(video_head& head, const publish_result& result);
-  void report(const dropped_segments& dropped) const;
 
   std::string encoder_;
   publish_result outcome_;  // of its latest write, whose answer may be lost

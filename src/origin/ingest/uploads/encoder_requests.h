@@ -38,6 +38,7 @@ struct segment_label {
   bool whole_playlists = false;           // playlists are not to list its parts
   std::optional<model::track> subtitles;  // if it says that it is of those
   bool delay_unknown = false;             // so `captured_ms` is only a guess
+  millis age_ms = 0;                      // how long its encoder had had all of it
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived = {});

@@ -71,6 +71,7 @@ class media_upload : public encoder_request {
       segment_.set_received_ms(*label.received_ms);
     }
     segment_.set_delay_unknown(label.delay_unknown);
+    segment_.set_age_ms(label.age_ms);
     segment_.set_in_order(label.in_order);
     if (label.in_order) {
       segment_.set_init_path(init_path_);
@@ -180,6 +181,12 @@ class segment_upload final : public media_upload {
   using media_upload::media_upload;
 
  private:
+  /// An id says which match it is for, and the write checks the rest. After an election, each of a ladder's
+  /// tracks would otherwise wait for a read of its own.
+  [[nodiscard]] freshness needs() const override {
+    return encoder::encoder_of(segment().path()).empty() ? freshness::current : freshness::any;
+  }
+
   void update(const match_metadata& match) override {
     if (segment().planned_parts() != 0 && !match.has_all_seals()) {
       return;  // only the seals can tell a repeat from the rest of a segment that closed short
@@ -246,13 +253,28 @@ class segment_upload final : public media_upload {
     }
     const staged_segment* own = stage(draft);
     if (own == nullptr) {
-      return refusal_for(std::ranges::find(draft.dropped, signature(), &encoder::dropped_segment::id)->cause);
+      return outcome_of_drop(match, draft);
     }
     if (encoder::crowds_staging(state, *own)) {
       step_aside();
     } else if (fits_and_is_secure(match, *draft.head.mutable_encoders())) {
       return outcome_of_staging(match, state);
     }
+    return std::nullopt;
+  }
+
+  /// Nothing if it has been answered, since no write is needed.
+  std::optional<publish_result> outcome_of_drop(const match_metadata& match, const head_draft& draft) {
+    const auto& dropped = *std::ranges::find(draft.dropped, signature(), &encoder::dropped_segment::id);
+    const encoder_state& stored = match.video().encoders();
+    const encoder_run* joined = encoder::run_with(draft.head.encoders(), segment());
+    const encoder_run* run = joined == nullptr ? nullptr : encoder::find_run(stored, joined->id());
+    if (dropped.cause != drop_cause::standby || run == nullptr ||
+        !encoder::needs_no_record(stored, *run, segment(), cluster_time_ms())) {
+      return refusal_for(dropped.cause);
+    }
+    report({dropped});
+    answer(refusal_for(dropped.cause));
     return std::nullopt;
   }
 
