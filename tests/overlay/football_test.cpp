@@ -471,6 +471,19 @@ TEST_F(football, a_corrected_goal_is_never_called_disallowed) {
   EXPECT_THAT(banners(1), ElementsAre("Goal disallowed"));
 }
 
+TEST_F(football, a_corrected_goal_is_not_disallowed_at_an_edge_that_knows_nothing_of_replacing) {
+  const std::uint64_t wrong = goal("home", "h9");
+  next();
+  retract(wrong);
+  goal("home", "h7");
+  const json shown = next();
+  match_state figures;
+  ASSERT_TRUE(figures.ParseFromString(sealed.figures()));
+  std::ranges::for_each(*figures.mutable_incidents(), &incident::clear_replaced);
+  sealed.set_figures(figures.SerializeAsString());
+  EXPECT_EQ(json::parse(descriptors(info, sealed).of({})), shown);
+}
+
 TEST_F(football, a_goal_that_a_backlog_disallows_is_not_corrected_by_a_later_one) {
   retract(goal("home", "h9"));
   now_ms += 600'000;

@@ -131,6 +131,12 @@ std::string timed_figures(const std::string& figures, millis time_ms, const std:
   }
   mark_replaced_goals(state, time_ms, previous, previous_feed_seq);
   queue_banners(state, time_ms, previous, previous_feed_seq);
+  for (incident& each : *state.mutable_incidents()) {
+    if (each.replaced()) {
+      each.clear_cancels();  // so that it is a plain correction at every edge, even one that knows no
+                             // `replaced`
+    }
+  }
   return state.SerializeAsString();
 }
 
