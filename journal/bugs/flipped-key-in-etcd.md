@@ -22,4 +22,4 @@ The quota is 8 GiB, so a regular check could hold up video for seconds, and it w
 **What remains.** A flipped revision is not seen. Nor is a flipped key whose value was last written by an earlier release, by a restore, or in an origin's first moments. Reading everything from two members would catch all of it,
 for twice the reads and a round trip between regions. That was not built.
 
-**Tests.** `EtcdGateway.AValueUnderAKeyThatItWasNotWrittenTo…` shows the fix. `EtcdGateway.KnownIssueAValueWithARevisionThatItWasNotWrittenAt…` is expected to fail.
+**Tests.** `EtcdGateway.AValueUnderAKeyThatItWasNotWrittenTo…` and `etcd_recovery.what_the_origins_write_is_valid_only_under_its_own_key` show the fix. `EtcdGateway.KnownIssueAValueWithARevisionThatItWasNotWrittenAt…` is expected to fail.

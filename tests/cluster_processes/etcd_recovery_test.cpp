@@ -9,6 +9,7 @@
 
 #include "cluster/witness.h"
 #include "faults/disks.h"
+#include "origin/etcd/checksum.h"
 #include "origin/etcd/etcd_membership.h"
 #include "origin/etcd/member_disk.h"
 #include "support/outside_etcd.h"
@@ -145,6 +146,11 @@ class etcd_recovery : public ::testing::Test {
   void expect_loss_in_status() const {
     EXPECT_TRUE(eventually([&] { return status().find("etcd has lost writes") != std::string::npos; }))
         << status();
+  }
+  /// Of the store, as etcd's JSON routes take it.
+  [[nodiscard]] std::string key(const std::string& name) const {
+    const auto settings = cluster::load_node_settings(cluster.file().settings_file, "origin0");
+    return absl::Base64Escape(settings.etcd.prefix + settings.owner.cluster_id + "/" + name);
   }
   void restart_members_with(const char* variable, const char* value) {
     kill({"etcd0", "etcd1", "etcd2"});
@@ -371,6 +377,21 @@ TEST_F(etcd_recovery, a_restored_disk_that_only_the_absent_machine_could_expose_
   expect_loss_in_status();
 }
 
+TEST_F(etcd_recovery, what_the_origins_write_is_valid_only_under_its_own_key) {
+  segment_number next = 1;
+  EXPECT_TRUE(eventually([&] {
+    cluster.publish_segment("final", next, "more", kickoff_ms + next);
+    ++next;
+    const util::json found = call_etcd(cluster.url("etcd0"), "/v3/kv/range",
+                                       {{"key", key("feed/")}, {"range_end", key("feed0")}}, etcd_client());
+    return found.contains("kvs") && std::ranges::any_of(found["kvs"], [](const util::json& entry) {
+             std::string stored;
+             return absl::Base64Unescape(entry.value("value", ""), &stored) &&
+                    !origin::without_checksum(stored, "another key");
+           });
+  }));
+}
+
 /// The edge is away for so many starts that the origins announce none that it has seen.
 class late_edge : public etcd_recovery {
  protected:
@@ -383,10 +404,6 @@ class late_edge : public etcd_recovery {
     ASSERT_TRUE(eventually([&] { return cluster::is_late(left_at(), seen_by("origin0").history()); }));
   }
   [[nodiscard]] cluster::store_history left_at() const { return seen_by("s0-m0").history(); }
-  [[nodiscard]] std::string key(const std::string& name) const {
-    const auto settings = cluster::load_node_settings(cluster.file().settings_file, "origin0");
-    return absl::Base64Escape(settings.etcd.prefix + settings.owner.cluster_id + "/" + name);
-  }
   void change(const std::string& how, const util::json& request) const {
     ASSERT_TRUE(eventually(
         [&] { return !call_etcd(cluster.url("etcd0"), "/v3/kv/" + how, request, etcd_client()).is_null(); }));
