@@ -14,6 +14,7 @@
 #include "origin/etcd/member_disk.h"
 #include "support/outside_etcd.h"
 #include "support/program.h"
+#include "util/bytes.h"
 
 namespace touchline::testing {
 namespace {
@@ -399,15 +400,15 @@ class late_edge : public etcd_recovery {
     ASSERT_TRUE(eventually([&] { return seen_by("s0-m0").history().starts_size() >= 3; }));
     kill({"s0-m0"});
     for (int start = 0; start < 32; ++start) {
-      change("put", {{"key", key(fmt::format("starts/{}", start))}});
+      const util::json put{{"key", key(fmt::format("starts/{}", start))}};
+      ASSERT_TRUE(eventually(
+          [&] { return !call_etcd(cluster.url("etcd0"), "/v3/kv/put", put, etcd_client()).is_null(); }));
     }
-    ASSERT_TRUE(eventually([&] { return cluster::is_late(left_at(), seen_by("origin0").history()); }));
+    for (const char* origin : {"origin0", "origin1", "origin2"}) {
+      ASSERT_TRUE(eventually([&] { return cluster::is_late(left_at(), seen_by(origin).history()); }));
+    }
   }
   [[nodiscard]] cluster::store_history left_at() const { return seen_by("s0-m0").history(); }
-  void change(const std::string& how, const util::json& request) const {
-    ASSERT_TRUE(eventually(
-        [&] { return !call_etcd(cluster.url("etcd0"), "/v3/kv/" + how, request, etcd_client()).is_null(); }));
-  }
 };
 
 TEST_F(late_edge, goes_on_once_an_origin_has_looked_up_its_last_start) {
@@ -418,7 +419,10 @@ TEST_F(late_edge, goes_on_once_an_origin_has_looked_up_its_last_start) {
 }
 
 TEST_F(late_edge, reports_a_loss_if_etcd_has_never_had_that_start) {
-  change("deleterange", {{"key", key("earlier-starts/")}, {"range_end", key("earlier-starts0")}});
+  cluster::testimony seen = seen_by("s0-m0");
+  seen.mutable_history()->mutable_starts()->rbegin()->set_id(1);
+  const std::string body = seen.SerializeAsString();
+  util::write_file(disk("s0-m0") + "/witness", util::sha256(body) + body);
   start({"s0-m0"});
   expect_loss_in_status();
 }
