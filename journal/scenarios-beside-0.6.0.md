@@ -13,7 +13,7 @@ No shipped scenario may have more late video than with 0.6.0 (7e6ba0cf). Single 
 | `silent --duration 130` | 0 | 0 | 21,600 with both |
 | `cases/restart-while-site-down`, three seeds | 0, 0 and 0 | 0, 0 and 0 | 12,000 with both |
 | `load/own-lines`, five seeds | 58, 47, 116, 98 and 74 | 95, 48, 83, 81 and 72 | 81 to 83, and 89 to 90 |
-| `squeeze` | 47,570 | 50,412 | 6,000 with both |
+| `squeeze` | 47,570 | 50,412 | |
 | `load/squeeze-short-queue` | 52,174 | 55,507 | 5,961 and 5,979 |
 | `load/squeeze-with-nodes` | 58,950 | 57,807 | |
 

@@ -17,6 +17,11 @@ prometheus::Counter& hedge_counter(const char* outcome) {
                        {{"outcome", outcome}});
 }
 
+/// It may have left any of its edges, and comes back to this one after each redirect.
+bool is_stock_at_own_url(const edge_context& edge, const session_request& request) {
+  return edge.urls.shared_url_of(request.http).empty() && !request.http.parameter("wait");
+}
+
 }  // namespace
 
 prometheus::Counter& redirect_counter(const char* why) {
@@ -96,10 +101,9 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     // One who can be moved is better served now, and then sent to a place that is reserved for it.
     const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
-    // A stock player may have left any of its edges. One behind a balancer goes wherever that sends it.
-    const bool guessed = !by_shared_url && !request.http.parameter("wait");
-    elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, guessed}, stays,
-                                                  absl::HashOf(request.track, number, part));
+    elsewhere =
+        edge_.placement.redirect_unplaced(request.session, {avoids, is_stock_at_own_url(edge_, request)},
+                                          stays, absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (viewer->moving_to &&
