@@ -107,10 +107,11 @@ std::vector<admin::shared_session> screen_limit::report() const {
 }
 
 void screen_limit::on_sharing(const session_claims& session, sessions::sharing news) {
+  const bool was_suspected = suspects_.contains(session.session);
   suspect& watched = suspects_[session.session];
   const feed::match* match = feed_.find(session.match);
-  watched.until_ms =
-      clock_.now_ms() + (match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms) + hold_ms;
+  const millis segment_ms = match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms;
+  watched.until_ms = clock_.now_ms() + segment_ms + hold_ms;
   report_arrivals(session.session, watched);
   if (!sweep_.pending()) {
     sweep_.every(segment_period_ms / 2, [this] { release_lapsed(); });
@@ -129,7 +130,10 @@ void screen_limit::on_sharing(const session_claims& session, sessions::sharing n
   if (!is_new) {
     return;
   }
-  held.used_until_ms = clock_.now_ms();
+  // An edge that has restarted, or that the session has just come to, waits for the others' turns.
+  const double others_ms =
+      was_suspected ? 0 : static_cast<double>(segment_ms) * (held.edges - 1) / screens_allowed;
+  held.used_until_ms = clock_.now_ms() + std::lround(others_ms);
   held.described.set_session(session_text(session.session));
   held.described.set_match(match != nullptr ? match->info.name() : "");
   log::warn("a session is on several screens, and is held to one", {{"session", held.described.session()},

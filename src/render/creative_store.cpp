@@ -15,6 +15,7 @@ constexpr millis idle_pause_ms = 2000;
 }  // namespace
 
 void creative_store::match_changed(const feed::match& match) {
+  at_first_sight_.try_emplace(match.info.id(), match.info.choices().advertising().creatives_size());
   bool added = false;
   for (int index = 0; index < match.info.choices().advertising().creatives_size(); ++index) {
     const creative_key key{match.info.id(), index};
@@ -72,6 +73,13 @@ bool creative_store::can_show(const source_key& key, const model::advertising& a
     // The earlier parts of the segment that was open then have shown the match, and an ad's would not decode.
     return whole_at && (key.part == 0 || key.sequence != *whole_at) &&
            ads::fits(all.creatives(creative), sealed);
+  });
+}
+
+bool creative_store::is_catching_up(match_id match) const {
+  return std::ranges::any_of(held_, [&](const auto& each) {
+    return each.first.first == match && !each.second.whole_at &&
+           each.first.second < at_first_sight_.at(match);
   });
 }
 

@@ -22,6 +22,8 @@ class creative_store {
   /// Whether the source's ads are here, and were encoded for every track that `sealed` has.
   [[nodiscard]] bool can_show(const source_key& key, const model::advertising& all,
                               const model::seal& sealed) const;
+  /// It has yet to fetch some that the match had when this edge first saw it.
+  [[nodiscard]] bool is_catching_up(match_id match) const;
   /// Those of the source's ads, in order. Empty unless all are here.
   [[nodiscard]] media_list media_of(const source_key& key) const;
 
@@ -41,6 +43,7 @@ class creative_store {
 
   feed::follower& feed_;
   std::map<creative_key, held_creative> held_;
+  std::map<match_id, int> at_first_sight_;  // how many each match had
   std::uint64_t failures_ = 0;
   bool fetching_ = false;
   util::timer timer_;

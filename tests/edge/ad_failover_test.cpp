@@ -189,10 +189,11 @@ class match_with_ads {
     begin_break();
   }
 
-  simulated_connection::answer get(node_id at, segment_number number, const std::string& query) {
+  simulated_connection::answer get(node_id at, segment_number number, const std::string& query,
+                                   int hops = 2) {
     simulated_connection& line = connections_.emplace_back();
     line.reports_delivery = true;
-    line.get(cluster.world, cluster.edges[at], token_, number, "hops=2&" + query);
+    line.get(cluster.world, cluster.edges[at], token_, number, fmt::format("hops={}&{}", hops, query));
     cluster.world.run_until([&] { return line.last.has_value(); }, 10'000);
     return line.last.value();
   }
@@ -465,6 +466,19 @@ TEST(ad_failover, known_issue_an_edge_that_lacks_the_creative_shows_the_match) {
   const std::string box = match.get(0, match.next, "").viewer_box;
   EXPECT_THAT(box, Not(HasSubstr("receipt")));
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(box, HasSubstr("ads")), "");
+}
+
+TEST(ad_failover, an_edge_that_has_yet_to_fetch_the_creatives_since_its_start_sends_the_viewer_on) {
+  match_with_ads match(1, 0);
+  match.watch(1);
+  match.begin_break();
+  const auto ask = [&match] { return match.get(0, match.next, "", 0).status; };
+  match.watch(0);
+  EXPECT_EQ(ask(), 307);
+  match.cluster.world.run_for(100'000);
+  match.begin_break();
+  match.watch(0);
+  EXPECT_EQ(ask(), 200) << "the others may lack them too";
 }
 
 TEST(ad_failover, a_decision_that_the_last_release_stored_keeps_its_ad_and_beacons) {

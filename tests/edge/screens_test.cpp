@@ -118,6 +118,16 @@ TEST_P(screens, a_crowd_on_one_session_is_held_to_one_and_named_through_a_lost_s
   EXPECT_NEAR(watch(60, clients(60, 5)), 1.1, 0.2);
 }
 
+TEST_P(screens, an_edge_that_comes_to_a_held_session_gives_no_free_segment) {
+  watch(40, clients(9, 3));
+  crowd.run_s(2);
+  ASSERT_EQ(report(1).size(), 1);
+  const dated_reply* reply = nullptr;
+  ask(5, crowd.servers.published() - 1, false, &reply);
+  crowd.run_s(1);
+  EXPECT_EQ(reply->status, 429);
+}
+
 TEST_P(screens, a_crowd_that_takes_parts_gets_whole_segments_for_one) {
   watch(24, clients(10, 1));
   const edge::edge_context& edge = crowd.servers.edges[1].core.context();

@@ -405,18 +405,32 @@ TEST(packages, a_small_goal_that_is_due_within_three_turns_is_met_at_its_time) {
   EXPECT_LE(most, 1530);
 }
 
-TEST(packages, known_issue_a_goal_that_is_due_within_a_minute_is_short) {
-  sold_match match(R"({"goals_by_s":40,"sponsors":[{"sponsor":"zest","goal":500},{"sponsor":"house"}]})");
-  match.receipts_after = 0;
-  match.play(2);
-  match.join(60);
-  match.play(18);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(match.total(zest), 500), "");
+TEST(packages, a_goal_that_is_due_within_a_minute_is_met_however_promptly_receipts_come) {
+  for (const segment_number receipts_after : {0, 1, 2, 3}) {
+    sold_match match(R"({"goals_by_s":40,"sponsors":[{"sponsor":"zest","goal":20000},{"sponsor":"house"}]})");
+    match.receipts_after = receipts_after;
+    match.play(2);
+    match.join(2400);
+    match.play(18);
+    EXPECT_GE(match.total(zest), 20'000) << receipts_after;
+    match.play(20);
+    EXPECT_LE(match.total(zest), 20'400) << receipts_after;
+  }
 }
 
-TEST(packages, known_issue_one_such_goal_in_200_is_a_few_short) {
-  const double least = range_of_a_small_goal(1000).first;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(least, 1500), "");
+TEST(packages, known_issue_chance_can_leave_a_goal_of_a_few_hundred_short_or_over) {
+  int misses = 0;
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    sold_match match(R"({"goals_by_s":40,"sponsors":[{"sponsor":"zest","goal":500},{"sponsor":"house"}]})",
+                     seed);
+    match.receipts_after = 0;
+    match.play(2);
+    match.join(60);
+    match.play(18);
+    EXPECT_NEAR(match.total(zest), 500, 20) << seed;
+    misses += match.total(zest) < 500 || match.total(zest) > 510 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses, 0), "");
 }
 
 TEST(packages, a_met_goal_gets_nothing_from_later_sessions_that_go_back) {

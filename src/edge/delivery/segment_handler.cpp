@@ -135,7 +135,10 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .cdn = query.cdn,
       .by_cdn = query.by_cdn};
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
-      redirect_for_lease(held)) {
+      try_other_replica(held, without_lease_)) {
+    return;
+  }
+  if (is_too_soon_for_ads(held) && try_other_replica(held, without_ads_)) {
     return;
   }
   if (query.part == 0 && !held.segment_exists()) {  // the next part may be only milliseconds away

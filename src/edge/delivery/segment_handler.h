@@ -95,7 +95,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] millis lease_deadline_ms() const;
   void on_lease_timeout(id which);
   /// False if there is no other machine to try.
-  bool redirect_for_lease(const segment_request& request);
+  bool try_other_replica(const segment_request& request, prometheus::Counter& why);
   void on_wait_over(id which);
 
   // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
@@ -116,6 +116,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool awaits_ads(const segment_request& request) const;
   /// If it does.
   void ask_for_ads(const segment_request& request, std::function<void()> done);
+  /// It is in a break, and this edge has only just started, so another is likelier to have its ad.
+  [[nodiscard]] bool is_too_soon_for_ads(const segment_request& request) const;
   /// For each request that has just been parked. It may have to wait for a round.
   void follow_play(id which);
   [[nodiscard]] bool needs_past(const segment_request& request, const model::ad_break& pause,
@@ -154,6 +156,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   util::timer waiting_sweep_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
   prometheus::Counter& without_lease_ = redirect_counter("no_lease");
+  prometheus::Counter& without_ads_ = redirect_counter("no_creatives");
   prometheus::Counter& cut_off_ = redirect_counter("not_current");
 };
 

@@ -15,6 +15,8 @@ using past_check = segment_request::past_check;
 constexpr segment_number side_by_side = 3;
 /// How long the end of a short ad waits for a request for its start.
 constexpr millis overtaking_ms = 300;
+/// Long enough to fetch all the ads that a match can hold.
+constexpr millis catching_up_ms = 90'000;
 /// After that, video goes on without the replicas' word.
 constexpr millis max_past_wait_ms = 400;
 
@@ -126,6 +128,11 @@ bool played_from_start(const segment_request& request, const ad_window& due) {
 }
 
 }  // namespace
+
+bool segment_handler::is_too_soon_for_ads(const segment_request& request) const {
+  return edge_.clock.now_ms() - started_ms_ < catching_up_ms && request.hops == 0 && !request.by_cdn &&
+         break_of(request) != nullptr && cache_.creatives().is_catching_up(request.match->info.id());
+}
 
 void segment_handler::follow_play(id which) {
   segment_request& request = *held_.find(which);

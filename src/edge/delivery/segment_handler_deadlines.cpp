@@ -133,7 +133,7 @@ void segment_handler::on_lease_timeout(id which) {
   // anyway.
   const bool no_time =
       outage && age_ms > lease_deadline_ms() - tune::lease_timeout_ms() && age_ms < 2 * segment_period_ms;
-  if (outage && !no_time && redirect_for_lease(request)) {
+  if (outage && !no_time && try_other_replica(request, without_lease_)) {
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
     refuse_cut_off(which);
@@ -148,7 +148,7 @@ void segment_handler::on_lease_timeout(id which) {
   }
 }
 
-bool segment_handler::redirect_for_lease(const segment_request& request) {
+bool segment_handler::try_other_replica(const segment_request& request, prometheus::Counter& why) {
   const session_claims session = request.viewer->place.session;
   const bool may_redirect = request.hops < max_hops && !request.viewer->by_shared_url;
   // A replica that does not answer may be frozen, and would hold the viewer's request with no video. It is
@@ -162,7 +162,7 @@ bool segment_handler::redirect_for_lease(const segment_request& request) {
   if (!other || !edge_.view.knows(*other)) {
     return false;
   }
-  without_lease_.Increment();
+  why.Increment();
   admission_.redirect(request.reply, session, *other, request.track, request.number,
                       request.query_with(fmt::format("hops={}", request.hops + 1)));
   return true;
