@@ -5,6 +5,7 @@
 #include "ads/breaks.h"
 #include "model/tracks.h"
 #include "model/tunables.h"
+#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
 namespace {
@@ -242,7 +243,9 @@ void ad_decisions::note_delivery(const session_id& session, const impression& de
   const auto* chosen =
       std::ranges::find(known->chosen, std::optional(events->creative),
                         [&](creative_id each) { return ads::creative_in(all, pause, each); });
-  if (chosen != known->chosen.end()) {
+  const viewer_slot* slot = edge_.viewers.find(session);
+  if (chosen != known->chosen.end() &&
+      (slot == nullptr || !slot->pictures || slot->pictures->take_beacons(delivered.segment))) {
     events->creative = *chosen;
     known->beacons->send(describe(*found->second, *server, pause.number()), delivered.sponsor, *events);
   }

@@ -447,13 +447,25 @@ TEST(ad_failover, long_beacons_outlive_the_edge_that_asked) {
   }
 }
 
-TEST(ad_failover, known_issue_a_beacon_is_repeated_if_its_segment_is_fetched_again_at_another_edge) {
+TEST(ad_failover, an_ad_that_is_played_again_at_another_edge_repeats_no_beacon) {
   match_with_ads match(1);
   match.watch(0);
   match.watch(0);
   match.begin_break();
   ASSERT_EQ(watch_break(match, 0), "a");
-  ASSERT_EQ(match.beacons.size(), 1);
+  match.next -= ad_segments;
+  ASSERT_EQ(watch_break(match, 1), "a");
+  EXPECT_EQ(match.beacons.size(), 1);
+}
+
+TEST(ad_failover, known_issue_a_beacon_is_repeated_if_two_edges_deliver_its_segment_within_a_round) {
+  match_with_ads match(1);
+  match.watch(0);
+  match.watch(0);
+  match.begin_break();
+  for (int index = 0; index < ad_segments; ++index) {
+    ASSERT_EQ(match.watch(0), "a");
+  }
   match.get(1, match.next - 1, "");
   match.cluster.world.run_for(10'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(match.beacons.size(), 1), "");

@@ -42,6 +42,14 @@ void unite(segment_ranges& ranges, const segment_ranges& more) {
   }
 }
 
+/// To fill a gap would lose its beacons, so the earliest are forgotten instead.
+void add_tracked(segment_ranges& ranges, const segment_ranges& more) {
+  if (!more.empty()) {
+    add_ranges(ranges, more);
+    ranges.erase(ranges.begin(), ranges.end() - std::min<std::ptrdiff_t>(std::ssize(ranges), max_ranges));
+  }
+}
+
 void insert_segment(segment_ranges& ranges, segment_number number) {
   if (!ranges.empty() && ranges.back().last + 1 == number) {
     ranges.back().last = number;
@@ -53,7 +61,8 @@ void insert_segment(segment_ranges& ranges, segment_number number) {
 }  // namespace
 
 picture_report picture_report::from(const wire::picture_report& told) {
-  return {unpacked(told.shown()), unpacked(told.missed()), unpacked(told.claimed()), unpacked(told.lapsed())};
+  return {unpacked(told.shown()), unpacked(told.missed()), unpacked(told.claimed()), unpacked(told.lapsed()),
+          unpacked(told.tracked())};
 }
 
 void picture_report::write(wire::picture_report& out) const {
@@ -61,6 +70,7 @@ void picture_report::write(wire::picture_report& out) const {
   pack_ranges(missed, *out.mutable_missed());
   pack_ranges(claimed, *out.mutable_claimed());
   pack_ranges(lapsed, *out.mutable_lapsed());
+  pack_ranges(tracked, *out.mutable_tracked());
 }
 
 void picture_report::add(const picture_report& more) {
@@ -68,6 +78,7 @@ void picture_report::add(const picture_report& more) {
   unite(missed, more.missed);
   unite(claimed, more.claimed);
   unite(lapsed, more.lapsed);
+  add_tracked(tracked, more.tracked);
 }
 
 void pictures_sent::request_began(segment_number number) {
@@ -90,6 +101,13 @@ void pictures_sent::note_sent(segment_number number, bool as_due) {
   spent_ = known_.lapsed;
   insert_segment(as_due ? known_.shown : known_.missed, number);
   insert_segment(sent_here_, number);
+}
+
+bool pictures_sent::take_beacons(segment_number number) {
+  const bool is_new = !holds(known_.tracked, number);
+  add_tracked(known_.tracked, {{number, number}});
+  add_tracked(tracked_untold_, {{number, number}});
+  return is_new;
 }
 
 void pictures_sent::presume_shown(segment_number first, segment_number end) {
@@ -140,11 +158,14 @@ void pictures_sent::report(wire::picture_report& out, bool still_asking) {
   reported_claim_.clear();
   add_ranges(reported_claim_, claims);
   out.set_since_ms(since_ms_);
-  picture_report{known_.shown, known_.missed, reported_claim_}.write(out);
+  picture_report{known_.shown, known_.missed, reported_claim_, {}, tracked_untold_}.write(out);
 }
 
 void pictures_sent::confirm(const wire::picture_report& told, const std::optional<picture_report>& others) {
   confirmed_claim_ = unpacked(told.claimed());
+  if (unpacked(told.tracked()) == tracked_untold_) {
+    tracked_untold_.clear();
+  }
   if (others) {
     has_history_ = true;
     known_.claimed.clear();

@@ -24,6 +24,7 @@ struct picture_report {
   segment_ranges missed;   // with something else in place of an ad
   segment_ranges claimed;  // they may have been sent since
   segment_ranges lapsed;   // claimed by edges that have not been heard from for a lease
+  segment_ranges tracked;  // an edge has taken on their beacons
 
   static picture_report from(const wire::picture_report& told);
   void write(wire::picture_report& out) const;
@@ -39,6 +40,8 @@ class pictures_sent {
   void request_began(segment_number number);
   void request_ended(segment_number number);
   void note_sent(segment_number number, bool as_due);
+  /// False if an edge is known to have taken on that segment's beacons already.
+  bool take_beacons(segment_number number);
   /// For segments of which nobody can know. It leaves out those that are known to have been missed.
   void presume_shown(segment_number first, segment_number end);
 
@@ -64,7 +67,8 @@ class pictures_sent {
   millis since_ms_;
   picture_report known_;  // its claims are the other edges'
   segment_ranges sent_here_;
-  segment_ranges spent_;  // the lapsed claims, when a picture was last sent
+  segment_ranges tracked_untold_;  // an ad has five of these, so they are not repeated in every round
+  segment_ranges spent_;           // the lapsed claims, when a picture was last sent
   absl::InlinedVector<segment_number, 2> under_way_;
   std::optional<segment_number> last_asked_;
   segment_ranges reported_claim_;
