@@ -15,4 +15,5 @@ Now only the first part from the new edge has one. With the match in the first p
 
 So the price is one old frame when a viewer of parts changes edge inside an ad's segment, even if both edges have the ad. Safari has not been tried.
 By reading, one case remains: the part with the lead-in is lost, the player gets that part from the edge that lacks the ad, and it returns for the next part. No run has shown it.
+A lead-in in two parts in a row was built, and undone. It passes the expected failure, but two lost parts would still garble the picture, and every change of edge would show a second old frame. An edge that lacks the ad after a restart now [sends the viewer on](restarted-edge-showed-the-match-for-an-ad.md), which makes the case rarer.
 The best mend would repeat the lead-in until TCP has confirmed a part that had one. That was not built, for two reasons. Players ask for parts ahead, so an ordinary change of edge would show several old frames in place of one. And a part that the player gave up on is confirmed all the same, if its bytes reach the device. `ad_failover.known_issue_a_lost_lead_in_is_not_made_good_in_the_next_part` is the expected failure. It checks the edge's decision, and decodes nothing.

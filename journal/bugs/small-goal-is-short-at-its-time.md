@@ -16,10 +16,27 @@
 | 0.9% | A quarter | 1 | 1,499 | 1,531 |
 | 1% | A quarter | 2 | 1,498 | 1,532 |
 
-So about one such goal in 200 is still a few short at its time. No aim was both never short and never over 2%, since each viewer's turn is drawn by itself.
+So about one such goal in 200 was still a few short at its time. No aim was both never short and never over 2%, since each viewer's turn is drawn by itself.
 
-That figure is for this story alone. The fix's tester, a model, used real players. A goal that was due within a minute of the audience's arrival was 3 to 10% short, as with 451 of 500 at 40 s, where 0.6.0 had about 300. The story above was 3 to 5 short in four of eight matches. The double counting of prompt receipts is still there, and a minute leaves few tries to make up for it.
+That figure is for this story alone. The fix's tester, a model, used real players. A goal that was due within a minute of the audience's arrival was 3 to 10% short, as with 451 of 500 at 40 s, where 0.6.0 had about 300.
 
-An earlier attempt took what had been earned beyond the learned yield away from what is on its way. The worst of 1,000 other matches then missed its goal by 7.3%, and it was undone.
+## The double counting
 
-**Tests.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`, and the expected failure after it.
+No offer earns twice, so whatever the totals hold beyond the offers that they cover has come early, and is no longer on its way. In the last approach, pacing now takes that off. In the last 24 s it also offers what is lacking within 4 s, in place of 8. The table is for 500 by 40 s, with 60 viewers.
+
+| Attempt | 1,200 seeded matches | Three real ones |
+|---|---|---|
+| Before | From 87.8%, up to 107.8% | 448 to 458 |
+| Take only the two newest offers to be on their way | Up to 127% when receipts are slow | |
+| The shorter push alone | From 93.6% | 476 to 492 |
+| That, and take off all that came early | From 97.6%, up to 103.6% | **520 to 535** |
+| Take off all but one segment's audience | From 96.2%, but a goal of 200 by 60 s reached 131% | 495 to 504 |
+| **The same, with the push only in the last 24 s** | From 96.6%, up to 107% | REAL |
+
+**A wrong guess.** The model's census was exact, and a real one trails by about a segment. Impressions from viewers who had yet to be counted looked early, so real matches passed their goal. The first and the last two rows have such a census.
+
+**Open.** 459 of the 1,200 are still a little short, where 1,045 were. The price is that 87 pass the goal by over 2%, where 17 did, and that the story above can end 2.6% over. Nothing tells the origins how long this audience's receipts take, and each viewer's turn is drawn by itself.
+
+An earlier attempt took off what came early at all times. The worst of 1,000 other matches then missed its goal by 7.3%, and it was undone.
+
+**Tests.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`, `a_goal_that_is_due_within_a_minute_comes_within_two_percent…`, and the expected failure after it.

@@ -56,9 +56,11 @@ double share_to_finish(const pacing& state, std::uint64_t goal, double segments,
   // Prompt receipts make the yield look higher than it is, so only what is certain takes it past 1.
   const double yield = std::min((state.earned() + 1) / (state.offered() + 1),
                                 std::max(state.earned() / (state.offered() + uncovered + 1), 1.0));
-  // No offer earns twice, so what is beyond those that are covered has come early. A census that trails a
-  // surge looks the same, so only a goal that cannot wait relies on it.
-  const double early = is_due ? std::max(state.earned() - state.offered(), 0.0) : 0;
+  // No offer earns twice, so what is beyond those that are covered has come early, or was offered to viewers
+  // whom the census had yet to count. That trails by about a segment, and only a goal that is due relies on
+  // it.
+  const double early =
+      is_due ? std::max(state.earned() - state.offered() - static_cast<double>(viewers), 0.0) : 0;
   const double on_the_way = std::max((yield * uncovered) - early, 0.0);
   const double aim = is_due ? aim_when_due : usual_aim;
   const double left = (aim * static_cast<double>(goal)) - static_cast<double>(state.counted()) - on_the_way;

@@ -19,7 +19,7 @@ constexpr double least_turns_to_goal = 1.5;
 constexpr double least_ms_to_goal = 24'000;
 /// Goals are all but met this long before they are due, which leaves time to count them and make up the rest.
 constexpr double last_approach_ms = 2 * least_ms_to_goal;
-/// In that approach, what they lack is offered within this long, and so is all on its way at once.
+/// With time for only two more counts, what they lack is offered within this long.
 constexpr double last_push_ms = 4000;
 /// A smaller change of a share is not worth a stage.
 constexpr double least_change = 0.1;
@@ -210,7 +210,7 @@ class planner {
 
   /// As when the audience has surged since the turn was planned.
   bool would_pass_a_goal(const model::rotation_stage& stage) {
-    const double soon_ms = is_last_approach() ? last_push_ms : least_ms_to_goal / 4;
+    const double soon_ms = is_last_push() ? last_push_ms : least_ms_to_goal / 4;
     return std::ranges::any_of(terms_.entries(), [&](const model::package_entry& entry) {
       return entry.goal() != 0 &&
              share_in(stage, entry) > share_to_finish_in(entry, std::max(soon_ms / stage.segment_ms(), 1.0));
@@ -223,6 +223,10 @@ class planner {
 
   [[nodiscard]] bool is_last_approach() const {
     return ms_until_goals_are_due() > 0 && ms_until_goals_are_due() < last_approach_ms;
+  }
+
+  [[nodiscard]] bool is_last_push() const {
+    return is_last_approach() && ms_until_goals_are_due() <= least_ms_to_goal;
   }
 
   /// In the last approach there may be no later turn to make up for this one.
@@ -251,7 +255,8 @@ class planner {
       return least_ms;
     }
     // The pace is even until the last approach, which must be over while there is time to count it.
-    return std::max({ms_left - (4 * least_ms), (ms_left - last_approach_ms) / 3, last_push_ms});
+    return std::max({ms_left - (4 * least_ms), (ms_left - last_approach_ms) / 3,
+                     is_last_push() ? last_push_ms : least_ms_to_goal / 3});
   }
 
   model::rotation_stage ordinary_turns() {
