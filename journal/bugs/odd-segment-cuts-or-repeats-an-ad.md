@@ -13,6 +13,8 @@
 | Spread the usual frames over the segment's length | AAC cannot be stretched, and a segment in parts is sent before its length is known. |
 | Fill a long segment with black | An encoder whose segments vary by a frame would flash black in every ad. |
 
+The third was later built for the picture, and undone. It broke `StitchedParts.OneThatStandsAloneDecodes…`, since a first part looks like a short segment.
+
 A true fix encodes the ad again from the frame that is due, which edges never do.
 
 **Test.** `StitchedSegments.KnownIssueOneOfAnotherLengthCutsOrRepeatsTheAd` is expected to fail.

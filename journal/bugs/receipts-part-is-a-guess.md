@@ -33,6 +33,6 @@ The origin could wait a round trip before it seals each part, in case the body e
   If such a segment then goes on, its receipt has come before its last part. It still counts once.
 - No segment follows a match's last. A player gets that receipt by asking the same edge for the last part again, after the end. At first that answer earned for the viewer's present choice. The tester of this fix, a model,
   changed sponsor in between, and billed one that was never shown. It now has the receipt that was owed.
-- A segment earns nothing if the viewer changes edge in the middle, or before it gets what is owed. One edge cannot know what another showed, and the first has often failed. A proof that the player carries over would be a new protocol, which stock players lack. Taking the earlier parts to have had the same sponsor was built, and undone: it gave a receipt for a segment that had begun plain, which `the_receipt_is_only_for_a_sponsor_that_the_first_part_showed` forbids. `bands_in_parts.known_issue_a_segment_that_another_machine_began_earns_nothing` is expected to fail.
+- A segment earns nothing if the viewer changes edge in the middle, or before it gets what is owed. One edge cannot know what another showed, and the first has often failed. A proof that the player carries over would be a new protocol, which stock players lack. Taking the earlier parts to have had the same sponsor was built, and undone: it gave a receipt to a viewer who had fetched only the last part, which `the_receipt_is_only_for_a_sponsor_that_the_first_part_showed` forbids. `bands_in_parts.known_issue_a_segment_that_another_machine_began_earns_nothing` is expected to fail.
 
 **Tests.** `Parts.OneThatEndsBeforeItsDeclaredLastPartEarnsWithTheNext`, `bands_in_parts.a_segment_that_ends_early…`, `last_part.*` and `counting_deliveries.*`.

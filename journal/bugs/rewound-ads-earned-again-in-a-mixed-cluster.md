@@ -9,3 +9,5 @@
 **Fix.** A proposer stops when its promise finds a decision for a later break, whatever the ballot. The house ads then stand in and earn nothing, as on any rewind to a forgotten pod.
 
 **Test.** `ad_failover.a_viewer_who_goes_back_leaves_the_last_releases_decision_for_the_next_break_alone` stores the record as 0.6.0 does.
+
+The upgrade was then run again with the same seed. No ad changed, the totals were right, and the closing readings were complete. The judge found 15 receipts for the rest of an ad that was never begun. That is [by design](../../docs/ads.md#counting) while an edge of 0.6.0 remains, since it does not say what it has sent.

@@ -31,7 +31,7 @@ No offer earns twice, so whatever the totals hold beyond the offers that they co
 | The shorter push alone | From 93.6% | 476 to 492 |
 | That, and take off all that came early | From 97.6%, up to 103.6% | **520 to 535** |
 | Take off all but one segment's audience | From 96.2%, but a goal of 200 by 60 s reached 131% | 495 to 504 |
-| **The same, with the push only in the last 24 s** | From 96.6%, up to 107% | REAL |
+| **The same, with the push only in the last 24 s** | From 96.6%, up to 107% | 479 to 485 |
 
 **A wrong guess.** The model's census was exact, and a real one trails by about a segment. Impressions from viewers who had yet to be counted looked early, so real matches passed their goal. The first and the last two rows have such a census.
 
