@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "io/loop.h"
+#include "sessions/fake_disk.h"
 #include "sessions/storage/disk_keys.h"
+#include "sessions/storage/partition_store.h"
 #include "store/sqlite_disk.h"
 #include "support/scratch_folder.h"
 
@@ -25,6 +27,57 @@ TEST(LedgerStamp, ExposesARollbackThoughTheClockHasGoneBackWithTheDisk) {
   }
   EXPECT_FALSE(stamp.compare(stamp.first_own() + 20, an_hour_earlier));
   EXPECT_TRUE(stamp.compare(copied + 20, an_hour_earlier));
+}
+
+TEST(LedgerStamp, OnlyARollbackRaisesAnAlarmHoweverSoonAnOriginAnswersAStart) {
+  for (millis answer_ms = 0; answer_ms <= 100; answer_ms += 10) {
+    SCOPED_TRACE(answer_ms);
+    testing::fake_world world(1);
+    testing::disk_media media;
+    std::uint64_t witnessed = 0;
+    const auto start_raises_alarm = [&] {
+      testing::fake_disk disk(world, 0, media);
+      partition_store partitions(world[0], disk, {}, [] {}, [] {});
+      world.run_until([&] { return partitions.loaded(); }, 1000);
+      world.run_for(answer_ms);
+      const bool alarm = partitions.stamp().compare(witnessed, world[0].wall_ms());
+      world.run_for(1000);
+      witnessed = partitions.stamp().to_report();
+      EXPECT_EQ(disk_keys::number_at<std::uint64_t>(media.stored[{disk_keys::opened}], 1), witnessed);
+      return alarm;
+    };
+    EXPECT_FALSE(start_raises_alarm());
+    const testing::disk_media::contents earlier = media.stored;
+    EXPECT_FALSE(start_raises_alarm());
+    EXPECT_FALSE(start_raises_alarm());
+    media.stored = earlier;
+    EXPECT_TRUE(start_raises_alarm());
+    EXPECT_FALSE(start_raises_alarm());
+  }
+}
+
+TEST(WriteAheadLog, StoresTheLastValueOfARowWhicheverWayEachWasGiven) {
+  testing::fake_world world(1);
+  testing::disk_media media;
+  testing::fake_disk disk(world, 0, media);
+  write_ahead_log wal(world[0], disk, [] {});
+  wal.edit({store::edit::action::put, "a", "first"});
+  wal.log("a", "last");
+  wal.log("b", "first");
+  wal.edit({store::edit::action::put, "b", "last"});
+  world.run_for(1000);
+  EXPECT_EQ(media.stored, (testing::disk_media::contents{{"a", "last"}, {"b", "last"}}));
+
+  media.full = true;
+  wal.edit({store::edit::action::put, "a", "retried"});
+  wal.log("b", "dropped");
+  ASSERT_LT(world.run_until([&] { return wal.has_gap(); }, 1000), 1000);
+  media.full = false;
+  wal.log("a", "after the failure");
+  wal.edit({store::edit::action::put, "c", "too"});
+  world.run_for(1000);
+  EXPECT_EQ(media.stored,
+            (testing::disk_media::contents{{"a", "after the failure"}, {"b", "last"}, {"c", "too"}}));
 }
 
 }  // namespace

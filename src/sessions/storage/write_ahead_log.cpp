@@ -35,12 +35,13 @@ void write_ahead_log::log(std::string key, std::string value) {
     open_gap();
   }
   next_.log_bytes += value.size();
-  next_.log_rows.push_back({store::edit::action::put, std::move(key), std::move(value)});
+  next_.in_order.push_back({store::edit::action::put, std::move(key), std::move(value)});
   schedule();
 }
 
 void write_ahead_log::edit(store::edit change) {
   next_.edit_bytes += change.value.size();
+  next_.in_order.push_back(change);
   next_.edits.push_back(std::move(change));
   schedule();
 }
@@ -53,7 +54,7 @@ void write_ahead_log::when_flushed(bool urgent, std::function<void()> done) {
     done();
     return;
   }
-  group_commit& last = next_.edits.empty() && next_.log_rows.empty() ? current_ : next_;
+  group_commit& last = next_.in_order.empty() ? current_ : next_;
   if (last.waiters.size() < max_waiters) {
     last.waiters.push_back(std::move(done));
     if (urgent && (current_.urgent || next_.urgent)) {
@@ -67,7 +68,7 @@ void write_ahead_log::when_flushed(bool urgent, std::function<void()> done) {
 void write_ahead_log::open_gap() {
   ++gaps_;
   metrics().disk_behind.Set(1);
-  next_.log_rows.clear();
+  next_.in_order = next_.edits;
   next_.log_bytes = 0;
   next_.waiters.clear();
   current_.waiters.clear();
@@ -112,10 +113,7 @@ void write_ahead_log::commit() {
   current_ = std::exchange(next_, {});
   writing_ = true;
   started_ms_ = clock_.now_ms();
-  // Log rows go first, so that an edit may erase them. The edits are copied, in case of a retry.
-  std::vector<store::edit> all = std::move(current_.log_rows);
-  all.insert(all.end(), current_.edits.begin(), current_.edits.end());
-  disk_.commit(std::move(all), [this](const store::outcome& result) { committed(result); });
+  disk_.commit(std::move(current_.in_order), [this](const store::outcome& result) { committed(result); });
 }
 
 void write_ahead_log::committed(const store::outcome& result) {

@@ -1,4 +1,5 @@
-// Group commit: edits gather in memory, and one flush serves all who wait for them.
+// Group commit: edits gather in memory, and one flush serves all who wait for them. Log rows and other edits
+// reach the disk in the order in which they were given.
 //
 // Records go to a log of whole batches, so a round costs the disk one row and not one a session. If the disk
 // fails or falls far behind, log rows are dropped and the log has a *gap*: it reports no flush until its
@@ -26,8 +27,8 @@ class write_ahead_log {
   void when_flushed(bool urgent, std::function<void()> done);
   [[nodiscard]] bool flushed() const { return !has_gap() && idle(); }
   /// No edit waits or is being written.
-  [[nodiscard]] bool idle() const { return !writing_ && next_.edits.empty() && next_.log_rows.empty(); }
-  [[nodiscard]] bool has_waiting_rows() const { return !next_.log_rows.empty(); }
+  [[nodiscard]] bool idle() const { return !writing_ && next_.in_order.empty(); }
+  [[nodiscard]] bool has_waiting_rows() const { return next_.in_order.size() > next_.edits.size(); }
   /// These two leave out log rows.
   [[nodiscard]] bool has_edits() const { return !next_.edits.empty() || !current_.edits.empty(); }
   [[nodiscard]] std::size_t backlog_bytes() const { return next_.edit_bytes + current_.edit_bytes; }
@@ -43,8 +44,8 @@ class write_ahead_log {
 
  private:
   struct group_commit {
-    std::vector<store::edit> edits;
-    std::vector<store::edit> log_rows;
+    std::vector<store::edit> in_order;  // log rows and other edits, until the disk is given them
+    std::vector<store::edit> edits;     // a copy of the latter, in case of a gap
     std::vector<std::function<void()>> waiters;
     std::size_t edit_bytes = 0;
     std::size_t log_bytes = 0;
