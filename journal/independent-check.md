@@ -939,5 +939,5 @@ A model that had written none of these changes read them, and tightened each.
 |---|---|---|---|
 | c97e3e27, `expect_stored` takes 200 or 201 | Yes. A try that gets 503 may be stored, and the manual gives 200 for its repeat. | No. It took 200 for a first try too, which would mean that the segment was there before it was sent. | 200 passes only after a try that had no clear answer. Other bytes must still get 409. |
 | 2490e7d7, `SqliteDisk.NoCopyHasAnAlteredValue…` commits after the copy has answered | Yes. It expected commits to queue behind a copy, which was the bug. | In its states, yes. But nothing committed any longer while a copy was finding damage. | `CommitsThatAreMadeWhileACopyFindsDamageAreKept` does, and also reads them back. |
-| The judge takes yellow cards in either order from an old origin | Yes. 0.6.0 counts them in the feed's order. | No. Either order passed from the start of the run, and no selftest bounded it. | Only the feed's order passes before the first origin is upgraded, and only the stamps' after the last. A selftest holds both ends. No upgrade has been judged by the new rule. |
+| The judge takes yellow cards in either order from an old origin | Yes. 0.6.0 counts them in the feed's order. | No. Either order passed from the start of the run, and no selftest bounded it. | Only the feed's order passes before the first origin is upgraded, and only the stamps' after the last. A selftest holds both ends. One upgrade from 0.6.0 has passed under it. |
 | The tester's script for [an old promise](bugs/old-promise-blocked-a-later-start.md) runs `trust-disk` | Yes. With one member of five empty and another away, the manual asks for that command. | No. Its control could pass by the command too, it did not check what the log asked for, and it looked only for the match's name. | The control must start by itself. Each log must ask for `trust-disk` and not for the promise, and the match's segments must be right either way. |

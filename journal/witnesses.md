@@ -52,13 +52,13 @@ If no write were confirmed before the edges had flushed something about it, two 
 The third row had been thought to fail only if the edges were restored too. It does not even need that: two origin machines that come back from last night's snapshots lose a whole day, where today they wait.
 The last row is the best that any rule can do, by [the argument about power losses](bugs/power-loss-and-an-absent-origin.md). It still turns a wait into a wrong answer when a site that has an origin and the edges in reach is restored from snapshots, which is an ordinary way to come back from a power loss.
 
-`experiments/witness/waits.py` times the waits, with three real members on loopback and four cores of their own. The witness is one flushed file, so it stands for edges at no distance. These are three runs of 200 writes each.
+`experiments/witness/waits.py` times the waits, with three real members on loopback and four cores of their own. The witness is one flushed file, so it stands for edges at no distance. These are three runs of 200 writes each. Three more, on busy cores, had medians of up to 6.9 ms, and up to 51 ms in the last cell.
 
 | A write waits for | Median | 99th percentile | The same, while one follower stalls for 300 ms in each second |
 |---|---|---|---|
-| A majority, as today | 2.7 to 3.8 ms | 8 to 39 ms | 7 to 22 ms |
-| All three, found by polling | 5.0 to 6.9 ms | 11 to 17 ms | 296 to 308 ms |
-| A majority, and then the witness | 3.1 to 6.4 ms | 7 to 16 ms | 13 to 51 ms |
+| A majority, as today | 2.8 to 3.4 ms | 7 to 43 ms | 6 to 10 ms |
+| All three, found by polling | 5.5 to 6.5 ms | 10 to 12 ms | 300 to 305 ms |
+| A majority, and then the witness | 3.5 to 4.1 ms | 6 to 9 ms | 8 to 14 ms |
 
 So the first form hands every slow disk on to the viewers. The second is cheap here, but real edges add a round trip to a quorum of sites to every part and event, and nothing could be published while that quorum is out of reach.
 

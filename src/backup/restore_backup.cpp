@@ -44,6 +44,7 @@ struct store_contents {
   // These depend on what this host knows, and so may differ from the other hosts'.
   std::function<bool(member_id, match_id)> erased_since;
   bucket_shares bucket;
+  std::vector<std::string> moved_back;
 
   /// Of what must be the same on every host.
   [[nodiscard]] std::string digest() const {
@@ -105,20 +106,33 @@ void take_origins(cluster::cluster_map& map, const cluster::cluster_map& roster)
   }
 }
 
+/// The settings list these at addresses that they had left before the backup.
+std::vector<std::string> nodes_moved_back(const cluster::cluster_map& map,
+                                          const cluster::cluster_map& roster) {
+  std::vector<std::string> names;
+  for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
+    if (map.nodes(id).state() != cluster::removed && cluster::has_left(map.nodes(id), roster.nodes(id))) {
+      names.push_back(map.nodes(id).name());
+    }
+  }
+  return names;
+}
+
 store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster, missing_blobs policy,
                           bucket_claim claim, bool origin_ran_here) {
   store_contents store{.keys = origin::read_keys(from.keys()), .edges = from.intact_edges()};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
-  const bool in_place = is_in_place(map, roster);
+  const bool in_place = origin_ran_here && is_in_place(map, roster);
   if (in_place) {
     cluster::readdress(map, roster);  // as at any start, since the origins' settings may lack an edge's move
   } else {
+    store.moved_back = nodes_moved_back(map, roster);
     cluster::set_addresses(map, roster);
   }
   drop_missing_pages(map, store.keys, policy);
   take_origins(map, roster);
-  store.bucket = share_bucket(store.keys, claim, in_place && origin_ran_here);
+  store.bucket = share_bucket(store.keys, claim, in_place);
   cluster::await_revocations(map);
   map.set_feature_floor(cluster::keyless_features);  // as in any new store
   store.keys[origin::map_key] = map.SerializeAsString();
@@ -246,6 +260,16 @@ void claim_bucket(const cluster::node_settings& node, const bucket_shares& bucke
   }
 }
 
+void warn_of_moves_back(const std::vector<std::string>& names) {
+  if (!names.empty()) {
+    log::warn(
+        "these settings move nodes back to addresses that they had left",
+        {{"nodes", fmt::format("{}", fmt::join(names, ", "))},
+         {"mend",
+          "if the settings are old, copy the newest here, and restore every host with the next --attempt"}});
+  }
+}
+
 }  // namespace
 
 cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
@@ -308,6 +332,7 @@ cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<c
     }
     if (node.role == cluster::process_role::origin) {
       claim_bucket(node, store.bucket);
+      warn_of_moves_back(store.moved_back);
     }
   }
   return with_data.empty() ? later.verdict() : cluster::verdict_in(with_data.front()->data_dir);

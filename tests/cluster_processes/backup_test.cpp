@@ -304,6 +304,19 @@ TEST_F(later_revocations, that_no_list_has_keep_every_member_out_though_a_drill_
   EXPECT_EQ(join_once("bob"), 503);
 }
 
+TEST_F(later_revocations, come_back_from_the_operators_list_though_it_was_forgotten_and_has_grown_since) {
+  wipe_disks();
+  const std::filesystem::path elsewhere = cluster.dir() / "elsewhere";
+  std::filesystem::rename(operators_list, elsewhere);
+  ASSERT_EQ(restore_with_no_list().status, 0);
+  std::filesystem::rename(elsewhere, operators_list);
+  start_every_node();
+  ASSERT_TRUE(eventually(
+      [&] { return run_program({"revoke", "--cluster", cluster.dir(), "--member", "dave"}).status == 0; }));
+  stop_every_node();
+  EXPECT_THAT(restore("2").output, HasSubstr("Revocations stay in force"));
+}
+
 TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
   wipe_disks(survivor);
   for (const ctl::node_record& node : cluster.file().nodes) {

@@ -31,7 +31,7 @@ class Restores(unittest.TestCase):
         self.assertIn("add --attempt 2", restore(whole).stderr)
         self.assertEqual(restore("--attempt", "2", whole).returncode, 0)
 
-    def test_a_former_address_is_taken_only_if_an_origin_moves_too(self) -> None:
+    def test_a_former_address_is_ignored_only_in_a_restore_in_place(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         settings = folder / "cluster/touchline.toml"
 
@@ -51,10 +51,14 @@ class Restores(unittest.TestCase):
             subprocess.run([PROGRAM, "backup", "--cluster", settings.parent, folder / "backup"], check=True)
         origin_port = re.compile(r'(role = "origin"\n.*\npeer_port = )\d+')
         origin_moved = origin_port.sub(rf"\g<1>{rig.port + 90}", first, count=1)
-        for attempt, text, expected in ("1", first, "http://localhost:9"), ("2", origin_moved, url):
+        cases = ("1", first, "http://localhost:9"), ("2", origin_moved, url), ("3", first, url)
+        for attempt, text, expected in cases:
             settings.write_text(text)
+            if attempt == "3":
+                shutil.rmtree(settings.parent / "data")
             restore = ("restore", "--settings", settings, "--attempt", attempt, folder / "backup")
-            subprocess.run([PROGRAM, *restore], check=True)
+            said = subprocess.run([PROGRAM, *restore], check=True, capture_output=True, text=True).stderr
+            self.assertEqual("move nodes back" in said, expected == url, said)
             with PlainRig(PROGRAM, folder) as rig:
                 self.assertEqual(url_in_map(rig), expected)
 
