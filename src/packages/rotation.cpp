@@ -136,16 +136,15 @@ class session_turns {
   absl::InlinedVector<candidate, 8> candidates_;
 };
 
-/// One who can rewind can see all of the turn in which it joined.
+/// No earlier segment may show a capped sponsor. One who can rewind can see all of the turn in which it
+/// joined.
 segment_number counted_from(const model::rotation& rotation, const session_claims& session) {
-  if (session.joined >= least_after_the_end) {
+  if (session.joined == 0 || session.joined >= least_after_the_end) {
     return session.first_receipt;
   }
-  const segment_number joined = std::max(session.joined, session.first_receipt);
   const auto later =
-      std::ranges::upper_bound(rotation.stages(), joined, {}, &model::rotation_stage::first_segment);
-  return session.joined == 0 || later == rotation.stages().begin() ? joined
-                                                                   : first_of_turn(*(later - 1), joined);
+      std::ranges::upper_bound(rotation.stages(), session.joined, {}, &model::rotation_stage::first_segment);
+  return later == rotation.stages().begin() ? session.joined : first_of_turn(*(later - 1), session.joined);
 }
 
 }  // namespace
@@ -196,14 +195,14 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
   }
   const segment_number first = first_of_turn(*(later - 1), number);
   const last_turn::name turn{first, (later - 1)->first_segment(), stages[0].first_segment(),
-                             (later - 1)->segment_ms()};
+                             (later - 1)->segment_ms(), number < session.first_receipt};
   if (known.turn == turn && known.package == rotation.package() && known.country == country) {
     return known.sponsor;
   }
   const segment_number joined = counted_from(rotation, session);
   // The oldest stages are dropped in the end. What a session had in those is not known.
-  const bool since_join = (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) &&
-                          first + (later - 1)->turn_segments() > joined;
+  const bool since_join =
+      (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) && number >= joined;
   const country_code home = session.country.known() ? session.country : session.located;
   const int present = static_cast<int>(later - stages.begin()) - 1;
   session_turns turns(rotation, choices, session, home, since_join);

@@ -267,6 +267,30 @@ TEST(packages, going_back_to_before_the_join_passes_no_cap) {
   EXPECT_EQ(match.viewers[0].segments_of(zest), 10);
 }
 
+TEST(packages, a_cap_holds_for_a_session_that_plays_from_before_its_first_receipt) {
+  for (const segment_number joined : {0, 3}) {  // it can rewind only with the second
+    for (const segment_number first_receipt : {0, 4, 6}) {
+      sold_match match(R"({"rotate_s":20,"sponsors":[{"sponsor":"zest","cap_s":20}],
+          "moments":[{"sponsor":"zest","after":"goal","duration_s":20}]})");
+      match.join().session = {.first_receipt = first_receipt, .joined = joined};
+      match.play(3);
+      match.play(1, {"goal"});
+      match.play(40);
+      EXPECT_LE(match.viewers[0].segments_of(zest), 10) << joined << " " << first_receipt;
+      EXPECT_EQ(match.on_going_back(match.viewers[0].session, zest), match.viewers[0].segments_of(zest));
+    }
+  }
+}
+
+TEST(packages, going_back_into_a_turn_that_was_cut_short_before_the_join_passes_no_cap) {
+  sold_match match(R"({"rotate_s":20,"sponsors":[{"sponsor":"zest","cap_s":20}],
+      "moments":[{"sponsor":"zest","after":"goal","duration_s":20}]})");
+  match.play(3);
+  match.play(1, {"goal"});
+  match.play(40);
+  EXPECT_EQ(match.on_going_back({.joined = 5}, zest), 10);
+}
+
 TEST(packages, a_cap_holds_when_the_oldest_stages_have_been_dropped) {
   sold_match match(R"({"sponsors":[{"sponsor":"house"}]})");
   for (int round = 0; round < 1500; ++round) {
