@@ -38,6 +38,13 @@ TEST_P(regions, a_site_changes_to_the_next_nearest_and_back) {
   EXPECT_EQ(cluster.last_feeder[0], 0U);
 }
 
+/// As after an election: an origin seals, or hears of a seal, before a read has made it current again.
+TEST_P(regions, a_new_segment_is_pushed_by_an_origin_that_is_not_current_yet) {
+  cluster.agreed.vouching = false;
+  cluster.world.run_for(200);
+  EXPECT_LE(cluster.play(final, 1, cluster.edges).slowest_segment_ms, 100);
+}
+
 TEST_P(regions, an_origin_knows_how_far_the_others_are) {
   EXPECT_NEAR(cluster.origin(0).origin_round_trip_ms(), 155, 10);
   EXPECT_NEAR(cluster.origin(1).origin_round_trip_ms(), 80, 10);

@@ -211,7 +211,7 @@ class feed_publisher::state final : public update_source {
     beat_soon();
     note_base_size(head);
     // An origin that is catching up has nothing new to tell: sites that lack anything will ask.
-    if (!source_.current() || head.next - from > max_pushed_at_once) {
+    if (!(source_.current() || was_just_sealed(head.info.id(), from)) || head.next - from > max_pushed_at_once) {
       return;
     }
     const std::vector<node_id> sites = subscribers_.wanting_updates();
@@ -223,6 +223,13 @@ class feed_publisher::state final : public update_source {
       }
       shipped_.Increment(static_cast<double>(sites.size()));
     }
+  }
+
+  /// After an election, seals come sooner than the read that makes an origin current again.
+  [[nodiscard]] bool was_just_sealed(match_id match, segment_number number) const {
+    const std::shared_ptr<const model::seal> sealed = source_.find(match, number);
+    const std::optional<millis> now_ms = time_.now_ms();
+    return sealed && now_ms && *now_ms - sealed->sealed_ms() < segment_period_ms;
   }
 
   void note_base_size(const match_head& head) {
