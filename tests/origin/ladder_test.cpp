@@ -694,6 +694,17 @@ TEST_F(FarTwins, TimeSpentOnALostOriginCountsAsWaitingForTheLiveEncoder) {
       << "its bytes take a round trip, and its first track one";
 }
 
+/// As when another origin has confirmed the inits first. Each write can cost the live encoder's seal its
+/// turn.
+TEST_F(FarTwins, FirstSegmentsThatWaitBehindTheirInitsShareTheirWrites) {
+  ladder_encoder starting = twin();
+  starting.streams = "Labcdefghijk";
+  starting.listed_until = 0;
+  encode(starting, 2);
+  plan.emplace(3200, [this] { EXPECT_EQ(head().encoders().runs_size(), 12); });
+  play();
+}
+
 TEST_F(FarTwins, AnOriginTakesALadderAfterAnElectionWithoutReadingEtcdFirst) {
   rig.etcd(0).one_way_ms += rig.layout.rtt_ms / 2;  // the leader is elsewhere
   ladder_encoder live = twin();

@@ -211,7 +211,8 @@ class feed_publisher::state final : public update_source {
     beat_soon();
     note_base_size(head);
     // An origin that is catching up has nothing new to tell: sites that lack anything will ask.
-    if (!(source_.current() || was_just_sealed(head.info.id(), from)) || head.next - from > max_pushed_at_once) {
+    if (!(source_.current() || was_just_sealed(head.info.id(), from)) ||
+        head.next - from > max_pushed_at_once) {
       return;
     }
     const std::vector<node_id> sites = subscribers_.wanting_updates();

@@ -226,7 +226,11 @@ class segment_upload final : public media_upload {
   /// A ladder's tracks come together, and are verified and stored together.
   void prepare(const match_metadata& match) override {
     if (segment().planned_parts() != 0 || segment().tracks().empty() ||
-        lacks_named_init(match.video().encoders()) || second_copy_of(match.video().encoders()) != nullptr) {
+        second_copy_of(match.video().encoders()) != nullptr) {
+      return;
+    }
+    if (lacks_named_init(match.video().encoders())) {  // which may be ahead of it
+      secure(base());
       return;
     }
     head_draft draft{match.video()};
