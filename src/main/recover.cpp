@@ -50,8 +50,8 @@ action declare(CLI::App& app) {
       R"(  trust-disk       Another member will never return, and this disk was not restored from a copy.
                    It is refused if the edges have seen its log go further.
   follow-survivor  Too few logs are left for a quorum. Writes that the newest of them lacks are lost.
-  empty            Every log is lost. Run on each member, it founds a new store, with no matches or sessions.
-                   If the machines themselves are new, run it on one origin instead.
+  empty            Every log is lost. It founds a new store, with no matches or sessions. Run it on each member
+                   that waits, or on one origin if the members have started empty.
 
 Example:
   sudo touchline recover trust-disk /var/lib/touchline/etcd0)");

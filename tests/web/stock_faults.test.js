@@ -239,6 +239,66 @@ test("stock players", { concurrency: 3 }, async (t) => {
     );
   });
 
+  check("with the manual's code, Shaka keeps its commentary when its site is lost", async (t) => {
+    await create("bilingual");
+    const input = await subtitled;
+    const ingest = cluster.start("ingest", "--match", "bilingual", "--input", input, "--rungs", "240,180");
+    t.after(() => ingest.kill());
+    const heardAfterLoss = async (edit) => {
+      const joined = await cluster.join("bilingual", { language: "es" });
+      const listed = () => textAt(`${joined.urls[0]}/live.m3u8`);
+      await eventually("three segments", async () => (await listed()).includes("2.m4s"));
+      const named = (code) => `${edit(code)}; window.player = player;`;
+      const { page, until } = await startPlayer(t, cluster, "Shaka with HLS", joined, { edit: named });
+      await until(() => document.querySelector("video").webkitDecodedFrameCount > 0);
+      const { origin } = new URL(joined.urls[0]);
+      await page.route(`${origin}/v1/**`, (route) => route.abort());
+      const lostAtS = await page.evaluate(() => document.querySelector("video").buffered.end(0));
+      await until((s) => document.querySelector("video").currentTime > s + 4, lostAtS);
+      return page.evaluate(() => window.player.getAudioTracks().find(({ active }) => active).language);
+    };
+    const edits = [(code) => code, without(/player\.configure\(\{ preferredAudio.*\n/)];
+    const [guided, bare] = await Promise.all(edits.map(heardAfterLoss));
+    assert.equal(guided, "es");
+    await t.test("known issue: and as it comes", (t) =>
+      bare === "es"
+        ? t.skip("Shaka did not choose again this time")
+        : knownIssue(() => assert.equal(bare, "es")),
+    );
+  });
+
+  check("with the manual's code, Shaka starts in a short playlist of parts", async (t) => {
+    const joined = await create("kick-off");
+    const options = ["--match", "kick-off", "--input", await subtitled, "--rungs", "180", "--parts", "5"];
+    const ingest = cluster.start("ingest", ...options);
+    t.after(() => ingest.kill());
+    let short = "";
+    await eventually("a closed segment and an open one", async () => {
+      short = await textAt(`${joined.urls[0]}/live.m3u8`);
+      return /\n\d\.m4s\n(.*\n)*#EXT-X-PART:/.test(short);
+    });
+    if (short.includes("\n2.m4s")) return t.skip("this host is so slow that the playlist has grown");
+    const errorsOf = async (edit) => {
+      const prepare = (page) =>
+        page.route(/\/s\/[^/]+\/live\.m3u8/, (route) => route.fulfill({ body: short }), { times: 1 });
+      const caught = (code) =>
+        edit(code).replace(/player\.load\(.*\)/, "$&.catch(({ code }) => log.errors.push(code))");
+      const player = await startPlayer(t, cluster, "Shaka with HLS", joined, { edit: caught, prepare });
+      await player.until(
+        () => window.log.errors.length > 0 || document.querySelector("video").webkitDecodedFrameCount > 0,
+      );
+      return (await player.log()).errors;
+    };
+    const edits = [(code) => code, without(/player\.configure\("manifest.hls.disableClosed.*\n/)];
+    const [guided, bare] = await Promise.all(edits.map(errorsOf));
+    assert.deepEqual(guided, []);
+    await t.test("known issue: and as it comes", (t) =>
+      bare.length === 0
+        ? t.skip("Shaka looked at no open segment this time")
+        : knownIssue(() => assert.deepEqual(bare, [])),
+    );
+  });
+
   check("known issue: Shaka shows subtitles in parts after a change of format", async (t) => {
     const joined = await create("changed");
     await encodeFor("changed", `${PICTURE} -f lavfi -i sine -t 2 -map 0 -map 1`, "v:0,a:0");

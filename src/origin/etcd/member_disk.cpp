@@ -112,9 +112,10 @@ bool request_recovery(const fs::path& data_dir, recovery wanted) {
         " is no etcd member's folder; start this host's nodes, and give the one that the log names");
   }
   if (!fits(wanted, data_dir)) {
-    throw std::runtime_error(data_dir.string() +
-                             (has_log(data_dir) ? " holds a log; run this on a host that has lost its own"
-                                                : " holds no log; run this on a host that has one"));
+    throw std::runtime_error(data_dir.string() + (has_log(data_dir)
+                                                      ? " holds a log; run this on a host that has lost its "
+                                                        "own, or with the folder that an origin's log names"
+                                                      : " holds no log; run this on a host that has one"));
   }
   const bool waits = !runs_etcd(data_dir);
   if (waits || wanted == recovery::follow_survivor) {
