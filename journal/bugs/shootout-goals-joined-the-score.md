@@ -19,6 +19,9 @@ In the last case those goals leave the score when it comes.
 | Two, less amendments, and less the goals that have been retracted or deleted since | Chosen. It is wrong only if the score at the whistle lacked two goals, and both are then entered with the wrong time. |
 | The same after the 90 minutes | A feed that names no periods of extra time would lose those goals. |
 
+The tester of that fix, a model, then corrected a scorer after the whistle, in a feed that sent proper kicks. The kicks began the shoot-out, the corrected goal became one of them, and a 1-1 draw showed as 0-1.
+Now a feed that reports a scored kick as such is never guessed at, and an amendment of an earlier goal is never a kick. A goal that is retracted and sent again after the whistle still is one, if the feed's kicks are goals too.
+
 **What remains.** The first kick is in the score until the second, or until a miss is reported: `after_extra_time.known_issue_the_first_kick…`. If nothing marks the end of play either, kicks are the same events as goals in added time.
 An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score.
 A feed that reports no misses shows only the kicks that were scored.

@@ -359,6 +359,21 @@ TEST_F(after_extra_time, corrections_and_late_reports_are_no_shootout) {
   EXPECT_EQ(result(), "3-2") << "a winner that was missed, and is entered by hand";
 }
 
+TEST_F(after_extra_time, a_feed_that_reports_scored_kicks_as_such_keeps_its_late_goals) {
+  retract(home_goal);
+  goal("home", "h4");
+  kick("home", true);
+  kick("away", false);
+  EXPECT_EQ(result(), "1-1 (1-0)");
+}
+
+TEST_F(after_extra_time, an_amended_goal_stays_in_the_score_once_the_kicks_have_begun) {
+  report(fmt::format(R"("type":"goal","team":"home","player":"h4","amends":{})", home_goal));
+  goal("home", "h9");
+  goal("away", "a4");
+  EXPECT_EQ(result(), "1-1 (1-1)");
+}
+
 TEST_F(after_extra_time, a_whistle_that_came_too_soon_is_undone_by_the_next_period) {
   goal("home", "h9");
   goal("away", "a4");

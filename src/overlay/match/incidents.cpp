@@ -104,6 +104,10 @@ void refile(match_state& state, incident_list& from, incident::kind type) {
             [](const incident* a, const incident* b) { return a->seq() < b->seq(); });
 }
 
+bool amends_one_from_before(const incident& action, std::uint64_t seq) {
+  return !action.revisions().empty() && first_seq(action) < seq;
+}
+
 /// How many goals and kicks are stamped between these moments, beyond those that may correct earlier ones.
 std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optional<moment> end) {
   std::ptrdiff_t attempts = 0;
@@ -112,7 +116,7 @@ std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optiona
     if (each.type() == incident::retract) {
       attempts -= is_later || (each.seq() > whistle.second && each.ref() < whistle.second) ? 1 : 0;
     } else if (each.type() != incident::card && is_later) {
-      attempts += each.revisions().empty() || first_seq(each) > whistle.second ? 1 : 0;
+      attempts += amends_one_from_before(each, whistle.second) ? 0 : 1;
     }
   }
   return attempts - std::ranges::count_if(state.amendments(), [&](const amendment& each) {
@@ -121,18 +125,21 @@ std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optiona
          });
 }
 
-/// A feed need not say that the shoot-out has begun, since only kicks can follow extra time. But one goal
-/// alone may be a winner that was entered after the whistle.
-std::optional<moment> kicks_begin(match_state& state) {
-  const std::optional<moment> stated = shootout_start(state);
+/// A feed that reports scored kicks as goals need not say that the shoot-out has begun, since only kicks can
+/// follow extra time. But one goal alone may be a winner that was entered after the whistle.
+std::optional<moment> unstated_start(match_state& state) {
   const std::optional<moment> whistle = end_of_extra_time(state);
-  return whistle && attempts_between(state, *whistle, stated) > 1 ? whistle : stated;
+  const bool has_begun = whistle && std::ranges::none_of(state.kicks(), &incident::scored) &&
+                         attempts_between(state, *whistle, shootout_start(state)) > 1;
+  return has_begun ? whistle : std::nullopt;
 }
 
-/// Many feeds report a scored kick of the shoot-out as a goal.
-void mark_shootout(match_state& state, moment start) {
+/// Many feeds report a scored kick of the shoot-out as a goal. Those first reported before `kicks_from` are
+/// none, whatever stamp an amendment has given them.
+void mark_shootout(match_state& state, moment start, std::uint64_t kicks_from) {
   for (incident& each : *state.mutable_incidents()) {
-    each.set_in_shootout(each.type() != incident::retract && moment_of(each) > start);
+    each.set_in_shootout(each.type() != incident::retract && moment_of(each) > start &&
+                         !amends_one_from_before(each, kicks_from));
     if (each.in_shootout() && each.type() == incident::goal) {
       each.set_type(incident::shootout_kick);
       each.set_scored(true);
@@ -266,8 +273,10 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
 }
 
 void derive_from_incidents(match_state& state) {
-  if (const std::optional<moment> start = kicks_begin(state)) {
-    mark_shootout(state, *start);
+  if (const std::optional<moment> whistle = unstated_start(state)) {
+    mark_shootout(state, *whistle, whistle->second);
+  } else if (const std::optional<moment> start = shootout_start(state)) {
+    mark_shootout(state, *start, 0);
   }
   for_each_retraction(state, cancel);
   auto standing = in_time_order(lists_of(state));
