@@ -6,6 +6,6 @@
 
 **Cause.** The first restore hid every member by an entry in the list of revocations, and `revoke` copied that entry to the operator's file. The file then looked as if it had been begun after the loss.
 
-**Fix.** [That is no entry any more](earlier-drill-undid-an-erasure.md). A list records what had been lost only when it is begun.
+**Fix.** [That is no entry any more](earlier-drill-undid-an-erasure.md). A list records what had been lost when it was begun, and no update raises that.
 
 **Test.** `later_revocations.come_back_from_the_operators_list_though_it_was_forgotten_and_has_grown_since`.

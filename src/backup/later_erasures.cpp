@@ -5,6 +5,7 @@
 #include "cluster/lasting_decisions.h"
 #include "cluster/map_check.h"
 #include "origin/etcd/store_locator.h"
+#include "util/log.h"
 
 namespace touchline::backup {
 namespace {
@@ -58,12 +59,15 @@ later_erasures::later_erasures(const origin::stored_keys& keys, operators_word w
       pages_.emplace(id, share(page->second));
     }
   }
-  if (word.list) {
-    // One that was begun after a later loss lacks what was lost then.
-    word.is_current&& word.list->lost_before_epoch <= map_.unnamed_before_epoch()
-        ? add_whole(*std::move(word.list))
-        : add(*std::move(word.list));
+  if (!word.list) {
+    return;
   }
+  const bool began_later = word.list->lost_before_epoch > map_.unnamed_before_epoch();
+  if (began_later) {
+    log::warn("your list of revocations is not whole",
+              {{"cause", "it was begun after a later restore had done without one"}});
+  }
+  word.is_current && !began_later ? add_whole(*std::move(word.list)) : add(*std::move(word.list));
 }
 
 void later_erasures::add(cluster::revocation_backup list) {
@@ -80,7 +84,7 @@ void later_erasures::add_original(const cluster::node_entry& node, cluster::revo
 
 void later_erasures::add_whole(cluster::revocation_backup list) {
   const bool is_of_old_release = !map_.has_feature_floor() && pages_.empty();
-  if (is_of_old_release && (list.entries.size() >= old_max_entries || !list.pages.empty())) {
+  if (is_of_old_release && list.entries.size() == old_max_entries && list.pages.empty()) {
     add({forgotten_lifts({map_.revocations(), {}}, {list.entries, list.pages})});
   }
   add(std::move(list));

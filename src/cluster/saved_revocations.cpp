@@ -32,20 +32,27 @@ bool some_shard_has_started(const cluster_map& map) {
 /// Each page of a node has a file of its own, so that none is written twice.
 constexpr const char* pages_folder = "revocation-pages";
 
-page_map read_pages(const fs::path& folder) {
-  page_map pages;
+/// Adds the intact ones. False if there is any other.
+bool read_pages(const fs::path& folder, page_map& pages) {
+  bool are_intact = true;
   std::error_code absent;
   for (const fs::directory_entry& file : fs::directory_iterator(folder, absent)) {
+    if (file.path().has_extension()) {  // a write that was cut short
+      continue;
+    }
     try {
       std::string bytes = util::read_file(file);
-      if (const page_id id = id_of_page(bytes); file.path().filename() == page_name(id)) {
-        pages.emplace(id, share(std::move(bytes)));
+      const page_id id = id_of_page(bytes);
+      if (file.path().filename() != page_name(id)) {
+        throw std::runtime_error(file.path().string() + " is damaged");
       }
-    } catch (const std::system_error& error) {
+      pages.emplace(id, share(std::move(bytes)));
+    } catch (const std::runtime_error& error) {
       log::warn("a page of revocations could not be read", {{"cause", error.what()}});
+      are_intact = false;
     }
   }
-  return pages;
+  return are_intact;
 }
 
 class list_writer {
@@ -146,10 +153,7 @@ void write_revocations(const fs::path& file, const revocation_backup& all) {
 
 std::optional<revocation_backup> revocations_at(const fs::path& place) {
   std::optional<revocation_backup> list = read_revocations(place / revocations_file);
-  if (list) {
-    list->pages.merge(read_pages(place / pages_folder));
-  }
-  return list;
+  return list && read_pages(place / pages_folder, list->pages) ? list : std::nullopt;
 }
 
 std::optional<revocation_backup> revocations_in(const fs::path& data_dir, const std::string& cluster_id) {
@@ -160,7 +164,7 @@ std::optional<revocation_backup> revocations_in(const fs::path& data_dir, const 
       all.merge(*std::move(listed));
       has_list = true;
     }
-    all.pages.merge(read_pages(place / pages_folder));
+    read_pages(place / pages_folder, all.pages);
   }
   return has_list || !all.pages.empty() ? std::optional(std::move(all)) : std::nullopt;
 }

@@ -208,6 +208,22 @@ TEST(Revocations, AListThatAnEarlierReleaseSavedIsRead) {
   EXPECT_TRUE(store(revocations_in(folder.path(), "cluster").value()).saved.unlisted().at(0).member() == 7);
 }
 
+TEST(Revocations, AListWithADamagedPageIsNotWhole) {
+  store live;
+  live.change({7}, true);
+  live.make_page();
+  const testing::scratch_folder folder;
+  write_revocations(folder.path() / revocations_file, {live.on_disk.entries});
+  const auto& [id, bytes] = *live.on_disk.pages.begin();
+  const std::filesystem::path page = folder.path() / "revocation-pages" / page_name(id);
+  std::filesystem::create_directory(page.parent_path());
+  util::write_file(page, *bytes);
+  util::write_file(page.string() + ".draft", "cut short");
+  EXPECT_EQ(revocations_at(folder.path()).value().pages.size(), 1);
+  util::write_file(page, *bytes + "damage");
+  EXPECT_FALSE(revocations_at(folder.path()));
+}
+
 /// As release 0.4.0 wrote it, with no date.
 void add_undated(cluster_map& map, member_id member, bool revoked, std::uint64_t epoch) {
   revocation& entry = *map.add_revocations();

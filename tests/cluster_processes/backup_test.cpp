@@ -185,6 +185,17 @@ TEST_F(backups, a_list_that_is_given_to_a_repeated_restore_takes_erased_members_
   EXPECT_EQ(ledgers_after({false, true}), without_alice);
 }
 
+TEST_F(backups, a_list_that_was_begun_after_another_stores_loss_is_whole_for_the_store_that_has_filled_it) {
+  cluster::write_revocations(cluster.dir() / cluster::revocations_file, {.lost_before_epoch = 900});
+  ASSERT_EQ(back_up().status, 0);
+  ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob"}).status, 0);
+  stop_every_node();
+  for (const ctl::node_record& node : cluster.file().nodes) {
+    ASSERT_EQ(faults::wipe_disk(node.data_dir), "");
+  }
+  EXPECT_THAT(restore().output, HasSubstr("Revocations stay in force"));
+}
+
 class later_revocations : public backups {
  protected:
   /// After the backup, alice is revoked and erased, and bob is let back in.
