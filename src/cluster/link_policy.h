@@ -10,6 +10,10 @@ namespace touchline::cluster {
 /// yet may be newer than the map.
 bool is_admitted(const map_view& view, node_id peer);
 
+/// The map has moved this edge away from the peer address with this `rpc::address_hash`. Origins are left
+/// out: an edge's map may be out of date, and it is they who must then reach it with a newer one.
+bool is_former_address(const map_view& view, node_id peer, std::uint64_t address);
+
 bool may_send(const map_view& view, node_id peer, rpc::channel on);
 
 }  // namespace touchline::cluster

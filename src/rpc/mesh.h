@@ -9,6 +9,7 @@
 #include "io/loop.h"
 #include "rpc/link_keys.h"
 #include "rpc/transport.h"
+#include "util/bytes.h"
 
 namespace touchline::rpc {
 
@@ -23,6 +24,11 @@ struct mesh_options {
   std::function<bool(node_id, channel)> may_send = [](node_id, channel) { return true; };
   /// host:port, or nothing for a node that is not known yet.
   std::function<std::optional<std::string>(node_id)> address_of;
+  /// The address at which this node's settings put it, which its hellos name by `address_hash`.
+  std::uint64_t own_address = 0;
+  /// The peer has moved away from this address. A process that names it may be on the old host, which still
+  /// has the keys, so it is heard only if it answers a call to the peer's present address.
+  std::function<bool(node_id, std::uint64_t address)> has_left = [](node_id, std::uint64_t) { return false; };
   /// Optional: holds each message this long before sending it, to rehearse distance on one host.
   std::function<millis(node_id)> delay_ms_to;
   /// Only nodes of one store exchange messages. `on_hello` hears every peer's, whichever it is.
@@ -35,6 +41,10 @@ struct mesh_options {
   /// Long, since giving up on a busy peer and starting again only makes it busier.
   millis handshake_timeout_ms = 30'000;
 };
+
+inline std::uint64_t address_hash(std::string_view address) {
+  return util::stable_hash(address);
+}
 
 /// Throws if it cannot listen.
 std::unique_ptr<transport> make_mesh(io::loop& owner, const mesh_options& options);

@@ -29,6 +29,7 @@ struct hello {
   boost::endian::big_uint64_t serial = 0;       // rises with each hello of that process
   boost::endian::big_uint64_t store = 0;
   boost::endian::big_uint64_t features = 0;  // a hello of release 0.6.0 or earlier ends before this
+  boost::endian::big_uint64_t address = 0;   // see mesh_options::own_address
 
   [[nodiscard]] std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
   /// Nothing unless the frame is a hello of this version, meant for `self`.

@@ -17,6 +17,7 @@ constexpr millis max_backoff_ms = 1000;
 constexpr millis max_waiting_ms = 2000;
 constexpr millis max_idle_ms = 60'000;
 constexpr const char* outdated = "its release is older than the cluster's; upgrade it";
+constexpr const char* moved = "it has moved to another address";
 
 void drop(std::shared_ptr<mesh_connection>& connection) {
   if (connection) {
@@ -39,6 +40,8 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
   last_used_ms_ = mesh_.owner.now_ms();
   if (open_ && is_outdated(peer_hello_)) {
     fail(outdated, backoff_ms());
+  } else if (open_ && leads_to_old_host()) {
+    fail(moved, 0);
   }
   const std::size_t size = total_size(parts);
   if (size > max_frame_bytes || queued_bytes(on) >= max_queued_bytes(lane_)) {
@@ -55,10 +58,14 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
     hold(delay_ms, on, parts);
   }
   was_congested_ |= total_queued_bytes() >= congested_bytes(lane_);
-  if (!open_ && !to_self && !dial_timer_.pending()) {
+  connect();
+  return true;
+}
+
+void mesh_link::connect() {
+  if (!open_ && peer_ != mesh_.options.self && !dial_timer_.pending()) {
     dial();
   }
-  return true;
 }
 
 void mesh_link::hold(millis delay_ms, channel on, std::initializer_list<std::string_view> parts) {
@@ -148,6 +155,7 @@ void mesh_link::dial() {
     fail("its address is not known yet", backoff_ms());
     return;
   }
+  dialled_address_ = address_hash(*address);
   dial_timer_.once(lookup_timeout_ms, [this] { fail("looking up its name timed out", 0); });
   dialer_.dial(mesh_.owner, io::split_endpoint(*address), mesh_.source_host,
                [this](io::unique_fd socket, const std::string& failure) {
@@ -190,7 +198,8 @@ void mesh_link::send_hello(mesh_connection& to) {
                    .incarnation = mesh_.incarnation,
                    .serial = ++mesh_.hellos_sent,
                    .store = mesh_.options.store,
-                   .features = mesh_.options.features};
+                   .features = mesh_.options.features,
+                   .address = mesh_.options.own_address};
   to.send(hello_kind, {ours.bytes()});
 }
 
@@ -208,6 +217,10 @@ bool mesh_link::is_outdated(const hello& theirs) const {
   return (mesh_.options.required_features() & ~features) != 0;
 }
 
+bool mesh_link::leads_to_old_host() const {
+  return mesh_.options.has_left(peer_, peer_hello_.address) && mesh_.options.has_left(peer_, open_address_);
+}
+
 bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
                       const std::string& mesh_key_id) {
   if (!refusal_of(theirs).empty()) {
@@ -218,12 +231,16 @@ bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const 
   }
   const bool abandoned = theirs.incarnation == peer_hello_.incarnation && theirs.serial < peer_hello_.serial;
   const bool ours_wins = attempt_ && attempt_->connected() && mesh_.options.self < peer_;
+  if (ours_wins) {
+    outraced_ = connection;
+  }
   if (abandoned || ours_wins) {
     return false;
   }
   connection->hand_to(*this);
   send_hello(*connection);
   open_key_id_ = mesh_key_id;
+  open_address_ = theirs.address;
   establish(connection, theirs);
   return true;
 }
@@ -253,10 +270,13 @@ void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_v
     const std::string refusal = theirs ? refusal_of(*theirs) : "it answered with the wrong hello";
     if (theirs && refusal.empty()) {
       open_key_id_ = attempt_key_id_;
+      open_address_ = dialled_address_;
       establish(std::exchange(attempt_, nullptr), *theirs);
     } else {
       fail(refusal, backoff_ms());
     }
+  } else if (leads_to_old_host()) {
+    fail(moved, 0);
   } else if (kind != goodbye_kind) {
     last_used_ms_ = mesh_.owner.now_ms();
     mesh_.deliver(peer_, static_cast<channel>(kind), bytes);
@@ -280,6 +300,9 @@ void mesh_link::on_end(mesh_connection& ended, const std::string& cause) {
 void mesh_link::fail(const std::string& cause, millis retry_ms) {
   dialer_.cancel();
   dialer_.skip_address();
+  if (const auto waiting = std::exchange(outraced_, {}).lock()) {
+    waiting->close();  // so that the peer calls again
+  }
   drop(attempt_);
   abandon(open_);
   ++failures_;

@@ -3,6 +3,7 @@
 // - No message is written before both hellos, so a connection that loses a race takes none with it.
 // - When both ends dial at once, the lower node id's connection wins.
 // - A newer call from the peer replaces the open connection: the peer has restarted, or has given up on it.
+// - A node that has moved is heard from its former address no more.
 // - A broken link is dialled again until it has been idle for long, so `unreachable` clears by itself.
 // - Messages wait here, by channel, while the connection is backlogged, so that urgent ones can overtake.
 #pragma once
@@ -42,6 +43,8 @@ class mesh_link final : public mesh_connection::observer {
 
   bool send(channel on, std::initializer_list<std::string_view> parts);
   void flush();
+  /// Dials, unless the link is open or is being opened.
+  void connect();
   /// The peer has dialled. False if this link would rather keep what it has.
   bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
              const std::string& mesh_key_id);
@@ -70,6 +73,8 @@ class mesh_link final : public mesh_connection::observer {
   /// Empty if the two nodes may exchange messages.
   [[nodiscard]] std::string refusal_of(const hello& theirs) const;
   [[nodiscard]] bool is_outdated(const hello& theirs) const;
+  /// The peer has moved since the newest connection opened, and its old host is at the other end.
+  [[nodiscard]] bool leads_to_old_host() const;
   void establish(std::shared_ptr<mesh_connection> connection, const hello& theirs);
   void fail(const std::string& cause, millis retry_ms);
   [[nodiscard]] millis backoff_ms() const;
@@ -87,10 +92,13 @@ class mesh_link final : public mesh_connection::observer {
   std::shared_ptr<mesh_connection> attempt_;
   std::shared_ptr<mesh_connection> open_;
   std::shared_ptr<mesh_connection> closing_;  // after our goodbye: still read, in case a message crossed it
+  std::weak_ptr<mesh_connection> outraced_;   // the peer's call, which waits for `attempt_` to replace it
   std::string attempt_key_id_;
   std::string open_key_id_;
-  hello peer_hello_;        // on the newest connection that opened
-  util::timer dial_timer_;  // pending from the first dial until a connection opens
+  std::uint64_t dialled_address_ = 0;
+  std::uint64_t open_address_ = 0;  // the one that was dialled, or else the one that the caller named
+  hello peer_hello_;                // on the newest connection that opened
+  util::timer dial_timer_;          // pending from the first dial until a connection opens
   int failures_ = 0;
   millis last_used_ms_;
 

@@ -324,6 +324,82 @@ TEST_F(Mesh, APeerIsHeardOnlyOnItsChannelsAndOnlyWhileItIsAdmitted) {
   EXPECT_THAT(inbox[1], ElementsAre("fine"));
 }
 
+/// Node 2's first host is at `address(2)`, and its second at `address(3)`.
+struct MovedPeer : Mesh {
+  transport& start_observer(node_id id) {
+    mesh_options options = options_for(id);
+    options.address_of = [this](node_id) { return address(moved ? 3 : 2); };
+    options.has_left = [this](node_id, std::uint64_t named) {
+      return moved && named == address_hash(address(2));
+    };
+    return start(options);
+  }
+  std::unique_ptr<transport> start_host(node_id listens_at, node_id names) {
+    mesh_options options = options_for(2);
+    options.listen = address(listens_at);
+    options.own_address = address_hash(address(names));
+    start(options);
+    return std::move(nodes[2]);
+  }
+
+  bool moved = false;
+};
+
+TEST_F(MovedPeer, ItsOldHostIsNotHeardAndDoesNotTakeItsLink) {
+  moved = true;
+  start_observer(1);
+  const auto new_host = start_host(3, 3);
+  new_host->send(1, channel::feed, "new");
+  ASSERT_TRUE(delivered(1, 1));
+  const auto old_host = start_host(2, 2);
+  old_host->listen(channel::feed, [](node_id, std::string_view) { ADD_FAILURE(); });
+  old_host->send(1, channel::feed, "old");
+  ASSERT_TRUE(run_until(events, [&] { return old_host->unreachable(1); }));
+  nodes[1]->send(2, channel::feed, "to the new one");
+  EXPECT_TRUE(delivered(2, 1));
+  EXPECT_THAT(inbox[1], ElementsAre("new"));
+  EXPECT_EQ(new_host->losses(1), 0);
+}
+
+TEST_F(MovedPeer, LinksWithItsOldHostEndWithTheMoveWhoeverDialled) {
+  const auto old_host = start_host(2, 2);
+  start_observer(1).send(2, channel::feed, "dialled");
+  start_observer(4);
+  old_host->send(4, channel::feed, "called");
+  ASSERT_TRUE(delivered(2, 1) && delivered(4, 1));
+  moved = true;
+  old_host->listen(channel::feed, [](node_id, std::string_view) { ADD_FAILURE(); });
+  old_host->send(1, channel::feed, "too late");
+  const auto new_host = start_host(3, 3);
+  nodes[4]->send(2, channel::feed, "to the new one");
+  EXPECT_TRUE(delivered(2, 2));
+  ASSERT_TRUE(run_until(events, [&] { return old_host->unreachable(1); }));
+  EXPECT_THAT(inbox[1], IsEmpty());
+}
+
+TEST_F(MovedPeer, IsCalledBackIfOnlyItsSettingsAreOutOfDate) {
+  moved = true;
+  const auto host_behind_nat = start_host(3, 2);
+  for (const node_id observer : {1, 4}) {  // a lower id's call wins a race
+    start_observer(observer);
+    EXPECT_TRUE(run_until(events, [&] {
+      host_behind_nat->send(observer, channel::feed, "hello");
+      return !inbox[observer].empty();
+    }));
+  }
+}
+
+TEST_F(MovedPeer, WithStaleSettingsIsReachedThoughItsRefusedCallHadWonARace) {
+  moved = true;
+  const auto host_behind_nat = start_host(3, 2);
+  start_observer(4).send(2, channel::feed, "at once");
+  host_behind_nat->send(4, channel::feed, "at once");
+  EXPECT_TRUE(run_until(events, [&] {
+    nodes[4]->send(2, channel::feed, "again");
+    return !inbox[2].empty();
+  }));
+}
+
 TEST_F(Mesh, AnOpenLinkDoesNotOutliveItsMeshKey) {
   const auto held = std::make_shared<std::vector<link_keys>>(
       std::vector{derive_link_keys("the next mesh key", 1), derive_link_keys("a mesh key", 1)});
