@@ -941,3 +941,15 @@ A model that had written none of these changes read them, and tightened each.
 | 2490e7d7, `SqliteDisk.NoCopyHasAnAlteredValue…` commits after the copy has answered | Yes. It expected commits to queue behind a copy, which was the bug. | In its states, yes. But nothing committed any longer while a copy was finding damage. | `CommitsThatAreMadeWhileACopyFindsDamageAreKept` does, and also reads them back. |
 | The judge takes yellow cards in either order from an old origin | Yes. 0.6.0 counts them in the feed's order. | No. Either order passed from the start of the run, and no selftest bounded it. | Only the feed's order passes before the first origin is upgraded, and only the stamps' after the last. A selftest holds both ends. One upgrade from 0.6.0 has passed under it. |
 | The tester's script for [an old promise](bugs/old-promise-blocked-a-later-start.md) runs `trust-disk` | Yes. With one member of five empty and another away, the manual asks for that command. | No. Its control could pass by the command too, it did not check what the log asked for, and it looked only for the match's name. | The control must start by itself. Each log must ask for `trust-disk` and not for the promise, and the match's segments must be right either way. |
+
+### Tests that were changed with the fixes to counts, salvage, ads and restores
+
+A model that had written none of these changes read them, measured what each let pass, and tightened it.
+
+| Change | Was the old test wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| 45dcd125, the census may be low for 1 s | No. It was an expected failure for a total that is ever low, and the total still is: 1,000 of 1,500 for 0.3 s. | No. It allowed three times that long, at any depth, and no longer showed what remains. | Both tests allow 0.3 s, and only the frozen edge's viewers may be missing. The expected failure is back. |
+| 28511a85, the simulated disk is told that it was salvaged whole | Yes. That disk marked all damage as a loss, so no fix in the real store could have made it pass. | Its assertions are stricter, but the flag decides the outcome. The store and the replica were each tested, and never together. | `SalvagedLedger.*` starts a replica's storage on a real file. A broken index keeps its shards, and a lost row empties them. |
+| 6f8d0289, `a_short_skip…` ignores the answers for an ad's second and third segments | No. A skip should earn nothing. The change gave that up for [requests that overtake others](bugs/overtaking-request-lost-its-event.md). | No. It hid that a skip of one or two segments now earns the first quartile. For a viewer who roams, any one receipt passed, as before. | It names every segment that earns, in all six cases. Its old demand is an expected failure for those two skips. |
+| The tester's script that restores one backup twice gives `--no-revocations` | Yes. Without a list, the manual now asks for that option before anybody can join. | Yes, but both took any failure of the restore, the request or the totals for a pass. | It wants 401 for the old URL and receipt, readable totals, and video for a new session. A refused restore must name `--attempt`. |
+| The tester's script for a drill on former hosts gives `--no-revocations` | Yes, likewise. | Yes, but both would have passed a drill that never became healthy. | Both clusters must be healthy, and `add` and `status` must exit with 0. |

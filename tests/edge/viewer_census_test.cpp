@@ -2,6 +2,7 @@
 #include "edge/delivery/viewer_census.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -141,7 +142,10 @@ TEST_F(viewer_census, counts_nobody_twice_when_too_many_move_to_be_named) {
   begin(1500);
   freeze_first_for_s(8);
   EXPECT_EQ(*totals.rbegin(), 1500U);
-  EXPECT_LE(too_low_ms, 1000) << "the next report of their new machine has them";
+  EXPECT_LE(too_low_ms, 300) << "the next report of their new machine has them";
+  EXPECT_GE(*totals.begin(), 1000U) << "only the frozen machine's viewers are missing";
+  // A known issue: until that report, those who have moved are counted nowhere.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*totals.begin(), 1500U), "");
 }
 
 TEST_F(viewer_census, is_exact_when_too_many_leave_a_running_machine_to_be_named) {
@@ -158,7 +162,8 @@ TEST_F(viewer_census, counts_nobody_twice_when_one_large_move_follows_another) {
   net.edges[1].feed.set_state(false, true);
   watch_for_s(15);
   EXPECT_EQ(*totals.rbegin(), 1500U);
-  EXPECT_LE(too_low_ms, 1000);
+  EXPECT_LE(too_low_ms, 300);
+  EXPECT_GE(*totals.begin(), 1000U);
 }
 
 }  // namespace
