@@ -7,7 +7,7 @@
 **Cause.** Each row has a checksum, but SQLite's index of keys has none. A key that is corrupt there can sort past the end of the range that is being read, and the scan then stops at it. One that sorts too low makes the scan begin late.
 Neither row is returned, so neither was checked.
 
-**Fix.** A read also compares the index's entry on each side of its scan with that row's own key. If they differ, the file is corrupt. The salvage does not use the index, so it gets every row back. With the same flips, no read now lacks a row unnoticed.
+**Fix.** A read also compares the index's entry on each side of its scan with that row's own key. If they differ, the file is corrupt. The salvage does not use the index, so it gets every row back. With the same flips, no read of values now lacks a row unnoticed. [A list of keys still could](flipped-index-hid-a-snapshot.md), until it got a check of its own.
 
 **Options, by reading.** SQLite's `integrity_check`, or a comparison of all rows with their stored sum, would also find a wrong count of entries in a page, which no flip in this run hit. Both read the whole file, so a restart would take longer with every match played.
 

@@ -177,13 +177,17 @@ std::uint64_t sqlite_file::digest_of_rows() {
 std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
   const statement query =
       prepare(wanted == fetch::keys
-                  ? "SELECT key FROM items WHERE key >= ?1 AND key < ?2 ORDER BY key"
+                  ? "SELECT key, key IS (SELECT key FROM items WHERE rowid = listed.rowid) "
+                    "FROM items AS listed WHERE key >= ?1 AND key < ?2 ORDER BY key"
                   : "SELECT key, checksum, value FROM items WHERE key >= ?1 AND key < ?2 ORDER BY key");
   const std::string end = end_of(prefix);
   bind(query, 1, prefix);
   bind(query, 2, end);
   std::vector<item> items;
   while (step(query)) {
+    if (wanted == fetch::keys && sqlite3_column_int(query.get(), 1) == 0) {
+      throw file_error("a key does not match its index", true);
+    }
     auto found = wanted == fetch::keys ? item{column(query.get(), 0), {}} : intact_item(query.get());
     if (!found) {
       throw file_error("a value does not match its checksum", true);

@@ -56,6 +56,30 @@ TEST(LedgerStamp, OnlyARollbackRaisesAnAlarmHoweverSoonAnOriginAnswersAStart) {
   }
 }
 
+TEST(LedgerStamp, ADiskThatTheLastReleaseHasUsedSinceRaisesNoAlarmAtASecondStart) {
+  testing::fake_world world(1);
+  testing::disk_media media;
+  const auto start = [&](const std::function<void(ledger_stamp&)>& use) {
+    testing::fake_disk disk(world, 0, media);
+    partition_store partitions(world[0], disk, {}, [] {}, [] {});
+    world.run_for(1000);
+    use(partitions.stamp());
+    world.run_for(1000);
+  };
+  std::uint64_t witnessed = 0;
+  for (int starts = 0; starts < 2; ++starts) {
+    start([&](ledger_stamp& stamp) {
+      stamp.compare(witnessed, world[0].wall_ms());
+      stamp.raise();
+      world.run_for(1000);
+      witnessed = stamp.to_report();
+    });
+  }
+  media.stored[{disk_keys::opened}] = "";  // as 0.6.0 does at each start
+  start([](ledger_stamp& /*origins_are_not_upgraded_yet*/) {});
+  start([&](ledger_stamp& stamp) { EXPECT_FALSE(stamp.compare(witnessed, world[0].wall_ms())); });
+}
+
 TEST(WriteAheadLog, StoresTheLastValueOfARowWhicheverWayEachWasGiven) {
   testing::fake_world world(1);
   testing::disk_media media;

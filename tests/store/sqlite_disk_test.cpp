@@ -187,6 +187,18 @@ TEST_F(SqliteDisk, AFlippedKeyInTheIndexHidesNoRow) {
   }
 }
 
+TEST_F(SqliteDisk, AFlippedKeyInTheIndexIsNotListedForAnother) {
+  commit({{action::put, "B1", "x"}, {action::put, "B2", "y"}, {action::put, "B3", "z"}});
+  std::string bytes = util::read_file(path);
+  bytes.at(bytes.rfind("B2") + 1) ^= 1;
+  util::write_file(path, bytes);
+  const outcome listed = run([](disk& opened, const auto& done) {
+    opened.read("B", fetch::keys, [done](const outcome& given, const std::vector<item>&) { done(given); });
+  });
+  EXPECT_EQ(listed.state, health::damaged);
+  EXPECT_EQ(read(""), "B1=x B2=y B3=z ");
+}
+
 TEST_F(SqliteDisk, NoCopyHasAnAlteredValueAndTheOwnerHearsOfItAtOnce) {
   commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
   std::string bytes = util::read_file(path);

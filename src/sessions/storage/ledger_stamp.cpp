@@ -28,6 +28,9 @@ std::vector<store::edit> ledger_stamp::load(std::string_view stamp_row, std::str
   newest_ = std::max(newest_, stored);
   if (!loaded_) {
     loaded_ = stored;
+    if (stored == 0) {
+      gaps_row = {};  // 0.6.0 blanks the stamp and leaves the gaps, whose end is not the disk's last stamp
+    }
     for (; gaps_row.size() >= sizeof(gap); gaps_row.remove_prefix(sizeof(gap))) {
       gaps_.push_back({disk_keys::number_at<std::uint64_t>(gaps_row, 0),
                        disk_keys::number_at<std::uint64_t>(gaps_row, sizeof newest_)});
