@@ -16,7 +16,7 @@ Each passed its own tests, and then a tester, a model, broke it.
 
 Edges share the fact itself. Each lease round in a match with ads carries the ranges that the session has been sent, and those in which it got something else. Replicas keep the union in memory, and send it back only for a session that has had several edges.
 
-An edge that dies has not told its last few segments. So each round also *claims* the eight after the one that was last asked for, and an ad's picture waits for a round unless the replicas hold a claim that covers it. Live play always stays within its claim, so it needs no round of its own. Other edges take a claim as sent. It ends when the viewer has stopped asking, or, for a failed edge, once the viewer's next segment has shown how far it got.
+An edge that dies has not told its last few segments. So each round also *claims* the eight after the one that was last asked for, and an ad's picture waits for a round unless the replicas hold a claim that covers it. Live play always stays within its claim, so it needs no round of its own. Other edges take a claim as sent. It ends when the viewer has stopped asking, or, for a failed edge, once three new segments have shown how far it got.
 
 A segment with an event that finds a gap waits for one round, in case another edge has filled it. If nobody can know, the viewer has the benefit of the doubt: [the manual](../docs/ads.md#counting) lists the cases.
 
@@ -31,3 +31,15 @@ A segment with an event that finds a gap waits for one round, in case another ed
 **Cost.** In a match with ads, each session adds about 20 bytes to a round, and a replica keeps about 200 bytes for it for 30 minutes. Both are by counting. A seek, a return from a pause, or every eighth segment of fast play takes a round of its own, which only video in a break waits for.
 
 **Not covered.** An edge that is cut off from the replicas goes on sending house ads. If its viewer moves more than eight segments later, in the middle of an ad, the rest of that ad earns nothing.
+
+## What its tester found
+
+A model found five ways in which a whole ad still lost events. In each, a rule that was meant to keep a tail from counting took doubt for knowledge.
+
+| Story | Cause | Now | Test |
+|---|---|---|---|
+| During an upgrade, a viewer rewinds to an ad that ran at its join | The benefit of the doubt was withheld from any ad that began before the join. | That rule is gone. An empty history is believed only in a session's first five segments. | `so_does_one_that_ran_at_the_join…` |
+| After a failover, a player first retries an earlier segment | The first picture ended the dead edge's claim. | It takes three new ones. | `a_retry_after_a_failover…` |
+| The replicas have restarted, and the viewer goes on through a balancer | The second edge took the first one's empty report for a history. | Only a picture is one. | `an_ad_that_the_replicas_know_nothing_of…` |
+| A request overtakes two others just after a seek | Overtaking needed the segment before the gap. | It does not, so a seek onto an ad's second or third segment can earn that one event. | `and_after_a_seek_to_the_ads_start` |
+| A viewer pauses in an ad at the last edge of 0.6.0, which is then upgraded | Edges asked only whether the cluster was mixed now. | They believe viewers for 30 minutes more. | It needs the old program. |

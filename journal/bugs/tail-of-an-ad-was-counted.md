@@ -12,7 +12,7 @@
 
 | Skip | It looks like | Expected failure |
 |---|---|---|
-| Over one or two segments, onto one that has an event. Only that event counts. | A request that has overtaken two others | `past_break.known_issue_so_does_a_skip_of_one_or_two_segments_onto_an_event` |
+| Over one or two segments of an ad, or a join or a seek that far into it, onto one that has an event. Only that event counts. | A request that has overtaken two others | `past_break.known_issue_so_does_a_skip_of_one_or_two_segments_onto_an_event` |
 | Over up to eight segments, as the viewer changes edge | A buffer that was filled at an edge which then failed | `past_break.known_issue_a_short_skip_to_another_edge_looks_like_a_failover` |
 
 **Tests.** `past_break.*`, `ad_failover.the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek`, `an_ad_that_was_missed_or_sought_into…`, `a_short_skip_or_one_after_a_pause…` and `a_jump_into_an_ad_at_a_new_edge_earns_nothing`.

@@ -13,7 +13,7 @@ struct last_turn {
     segment_number stage_from = 0;
     segment_number history_from = 0;  // where the rotation's oldest stage began
     std::uint32_t segment_ms = 0;
-    bool before_first_receipt = false;  // caps can begin to count there, in the middle of a turn
+    bool before_join = false;  // caps begin to count there, in the middle of a turn
     bool operator==(const name&) const = default;
   };
 

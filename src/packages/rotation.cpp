@@ -136,15 +136,11 @@ class session_turns {
   absl::InlinedVector<candidate, 8> candidates_;
 };
 
-/// No earlier segment may show a capped sponsor. One who can rewind can see all of the turn in which it
-/// joined.
-segment_number counted_from(const model::rotation& rotation, const session_claims& session) {
-  if (session.joined == 0 || session.joined >= least_after_the_end) {
-    return session.first_receipt;
-  }
-  const auto later =
-      std::ranges::upper_bound(rotation.stages(), session.joined, {}, &model::rotation_stage::first_segment);
-  return later == rotation.stages().begin() ? session.joined : first_of_turn(*(later - 1), session.joined);
+/// No earlier segment may show a capped sponsor. It cannot go by the turns, since each segment's seal knows
+/// only of those that had begun by then.
+segment_number counted_from(const session_claims& session) {
+  return session.joined == 0 || session.joined >= least_after_the_end ? session.first_receipt
+                                                                      : session.joined;
 }
 
 }  // namespace
@@ -194,12 +190,12 @@ std::uint16_t sponsor_shown(const model::rotation& rotation, const model::catalo
     return no_sponsor;
   }
   const segment_number first = first_of_turn(*(later - 1), number);
+  const segment_number joined = counted_from(session);
   const last_turn::name turn{first, (later - 1)->first_segment(), stages[0].first_segment(),
-                             (later - 1)->segment_ms(), number < session.first_receipt};
+                             (later - 1)->segment_ms(), number < joined};
   if (known.turn == turn && known.package == rotation.package() && known.country == country) {
     return known.sponsor;
   }
-  const segment_number joined = counted_from(rotation, session);
   // The oldest stages are dropped in the end. What a session had in those is not known.
   const bool since_join =
       (stages[0].first_turn() == 0 || stages[0].first_segment() <= joined) && number >= joined;

@@ -608,7 +608,8 @@ TEST(ad_failover, an_ad_that_was_missed_or_sought_into_earns_nothing_at_the_next
       match.settle_at(before);
       match.begin_break();
       const segment_number first = match.next;
-      match.next += sought ? 1 : 0;
+      match.next += sought ? 3 : 0;
+      match.cluster.world.run_for(sought ? 3 * segment_period_ms : 0);
       ASSERT_EQ(match.watch(before).empty(), !sought);
       match.cluster.world.run_for(100);
       match.cluster.silence(before);
@@ -822,6 +823,10 @@ TEST_F(past_break, it_does_even_if_the_first_is_asked_for_only_after_its_answer)
   EXPECT_TRUE(play(0, {0, 1, 3, 4}));
 }
 
+TEST_F(past_break, and_after_a_seek_to_the_ads_start) {
+  EXPECT_TRUE(play(0, {2}));
+}
+
 TEST_F(past_break, known_issue_so_does_a_skip_of_one_or_two_segments_onto_an_event) {
   const bool earns = play(0, {-1, 2});
   EXPECT_FALSE(play(0, {3, 4}));
@@ -850,8 +855,39 @@ TEST_F(past_break, what_a_dead_edge_might_have_sent_counts_only_up_to_where_the_
   play(0, {-1, 0});
   match.cluster.silence(0);
   match.cluster.world.run_for(5000);
-  EXPECT_TRUE(play(1, {1, 2}));
+  play(1, {1, 2, 3});
   EXPECT_FALSE(play(1, {7}));
+}
+
+TEST_F(past_break, a_retry_after_a_failover_does_not_show_how_far_the_viewer_had_got) {
+  play(0, {-1});
+  match.cluster.world.run_for(sessions::lease_ms);
+  fake_world& world = match.cluster.world;
+  world.filter = [](node_id from, node_id, rpc::channel on, std::string_view) {
+    return from != 0 || on != rpc::channel::sessions;
+  };
+  play(0, {0, 1, 3});
+  match.cluster.silence(0);
+  world.run_for(5000);
+  EXPECT_TRUE(play(1, {2, 4, 5, 6}));
+}
+
+TEST_F(past_break, an_ad_that_the_replicas_know_nothing_of_earns_at_every_edge) {
+  match.join();
+  match.cluster.world.run_for(edge::place_lifetime_ms);
+  play(1, {3});
+  EXPECT_TRUE(play(2, {4}));
+  EXPECT_TRUE(play(3, {5, 6}));
+}
+
+TEST(ad_failover, so_does_one_that_ran_at_the_join_if_the_viewer_has_had_time_to_go_back) {
+  match_with_ads match(1);
+  match.begin_break();
+  const segment_number first = match.next;
+  match.cluster.world.run_for(7 * segment_period_ms);
+  match.join(first + 2);
+  match.cluster.world.run_for(edge::place_lifetime_ms);
+  EXPECT_THAT(match.get(1, first + 4, "").viewer_box, HasSubstr("receipt"));
 }
 
 TEST(ad_failover, the_end_of_a_short_ad_earns_only_if_its_start_is_asked_for_too) {

@@ -264,7 +264,7 @@ TEST(packages, going_back_to_before_the_join_passes_no_cap) {
   sold_match match(R"({"rotate_s":10,"sponsors":[{"sponsor":"zest","cap_s":24}]})");
   match.join().session = {.joined = 54};
   match.play(100);
-  EXPECT_EQ(match.viewers[0].segments_of(zest), 10);
+  EXPECT_EQ(match.viewers[0].segments_of(zest), 11) << "the end of one turn, and two more";
 }
 
 TEST(packages, a_cap_holds_for_a_session_that_plays_from_before_its_first_receipt) {
@@ -285,10 +285,11 @@ TEST(packages, a_cap_holds_for_a_session_that_plays_from_before_its_first_receip
 TEST(packages, going_back_into_a_turn_that_was_cut_short_before_the_join_passes_no_cap) {
   sold_match match(R"({"rotate_s":20,"sponsors":[{"sponsor":"zest","cap_s":20}],
       "moments":[{"sponsor":"zest","after":"goal","duration_s":20}]})");
+  match.join().session = {.joined = 5};  // so each segment is drawn from its own seal
   match.play(3);
   match.play(1, {"goal"});
   match.play(40);
-  EXPECT_EQ(match.on_going_back({.joined = 5}, zest), 10);
+  EXPECT_EQ(match.viewers[0].segments_of(zest), 9);
 }
 
 TEST(packages, a_cap_holds_when_the_oldest_stages_have_been_dropped) {

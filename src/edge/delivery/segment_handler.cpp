@@ -29,7 +29,10 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       spare_(edge.clock, link.window()),
       started_ms_(edge.clock.now_ms()),
       waiting_sweep_(edge.clock) {
-  waiting_sweep_.every(waiting_sweep_ms, [this] { note_waiting_viewers(); });
+  waiting_sweep_.every(waiting_sweep_ms, [this] {
+    note_waiting_viewers();
+    note_old_edges();
+  });
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
   edge_.sessions.ask_if_hung_up([this](sessions::lease_id lease) {
     const viewer_slot* viewer = edge_.viewers.find_by_lease(lease);

@@ -122,6 +122,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void follow_play(id which);
   [[nodiscard]] bool needs_past(const segment_request& request, const model::ad_break& pause,
                                 bool jumps) const;
+  void note_old_edges();
   void settle_past(id which, segment_request::past_check outcome);
   void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.
@@ -153,6 +154,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   spare_queue spare_;
   unsent_old_video old_video_{http::http_server_options().max_buffered_bytes / 4 * 3};
   millis started_ms_;
+  millis untold_pictures_until_ms_ = 0;
   util::timer waiting_sweep_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
   prometheus::Counter& without_lease_ = redirect_counter("no_lease");

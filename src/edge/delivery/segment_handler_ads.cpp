@@ -11,8 +11,6 @@ namespace {
 
 using past_check = segment_request::past_check;
 
-/// A player can have requests for this many segments on their way, and they can come in any order.
-constexpr segment_number side_by_side = 3;
 /// How long the end of a short ad waits for a request for its start.
 constexpr millis overtaking_ms = 300;
 /// Long enough to fetch all the ads that a match can hold.
@@ -88,19 +86,18 @@ std::optional<segment_number> first_lacking(const segment_request& request, segm
   return std::nullopt;
 }
 
-/// From `first` on, the earliest segment that the viewer can have played on its way to this one. A session
-/// starts only a little before its join, unless it has gone back.
-segment_number first_since_join(const segment_request& request, segment_number first) {
+/// Its replicas have had no time to forget anything.
+bool has_just_joined(const segment_request& request) {
   const session_claims& session = request.viewer->place.session;
-  const segment_number start = session.joined != 0
-                                   ? session.joined - std::min(session.joined, max_receipts_before_join)
-                                   : session.first_receipt;
-  return start <= request.number ? std::max(first, start) : first;
+  const segment_number joined =
+      session.joined != 0 ? session.joined : session.first_receipt + max_receipts_before_join;
+  return request.match->info.ended_ms() == 0 && (session.joined != 0 || session.first_receipt != 0) &&
+         request.match->next() <= joined + max_receipts_before_join;
 }
 
 /// The requests for the segments from `lacking` on may yet come.
 bool may_have_overtaken(const segment_request& request, segment_number lacking) {
-  return request.number - lacking < side_by_side && request.viewer->pictures->was_sent_here(lacking - 1);
+  return request.number - lacking < sessions::side_by_side;
 }
 
 /// It is the end of an ad whose start the viewer has not had.
@@ -124,7 +121,7 @@ bool played_from_start(const segment_request& request, const ad_window& due) {
   }
   return !viewer.pictures->has_missed(*lacking) &&
          ((may_have_overtaken(request, *lacking) && !completes_unbegun_ad(request, due)) ||
-          (request.past == past_check::unanswered && first_since_join(request, first) == first));
+          request.past == past_check::unanswered);
 }
 
 }  // namespace
@@ -182,6 +179,13 @@ bool segment_handler::needs_past(const segment_request& request, const model::ad
          (jumps || (may_count && shows_ads(request.viewer->place.session, *request.match, request.number)));
 }
 
+/// An edge of 0.6.0, which states no features, reports no pictures. Its viewers can have paused.
+void segment_handler::note_old_edges() {
+  if (!edge_.all_nodes_have(cluster::feature::stated_features) && edge_.feed.current()) {
+    untold_pictures_until_ms_ = edge_.clock.now_ms() + sessions::picture_memory_ms;
+  }
+}
+
 void segment_handler::settle_past(id which, past_check outcome) {
   segment_request* request = held_.find(which);
   if (request == nullptr || request->past == past_check::settled) {
@@ -190,12 +194,11 @@ void segment_handler::settle_past(id which, past_check outcome) {
   request->past = outcome;
   viewer_slot& viewer = *request->viewer;
   if (const model::ad_break* pause = break_of(*request); pause != nullptr && outcome == past_check::settled) {
-    // An edge of 0.6.0, which states no features, reports no pictures.
-    const bool is_known = edge_.all_nodes_have(cluster::feature::stated_features) &&
-                          (viewer.knows_past || viewer.pictures->has_history());
+    const bool is_known = edge_.clock.now_ms() >= untold_pictures_until_ms_ &&
+                          (viewer.knows_past || viewer.pictures->has_history() || has_just_joined(*request));
     viewer.knows_past = true;
     if (!is_known) {
-      viewer.pictures->presume_shown(first_since_join(*request, pause->first_segment()), request->number);
+      viewer.pictures->presume_shown(pause->first_segment(), request->number);
     }
   }
   if (request->now == step::await_lease) {

@@ -98,9 +98,8 @@ void pictures_sent::note_sent(segment_number number, bool as_due) {
       presume_shown(claim.first, number);
     }
   }
-  spent_ = known_.lapsed;
+  new_since_lapse_ += holds(known_.shown, number) ? 0 : 1;
   insert_segment(as_due ? known_.shown : known_.missed, number);
-  insert_segment(sent_here_, number);
 }
 
 bool pictures_sent::take_beacons(segment_number number) {
@@ -120,7 +119,7 @@ void pictures_sent::presume_shown(segment_number first, segment_number end) {
 
 segment_ranges pictures_sent::standing_claims() const {
   segment_ranges claims = known_.claimed;
-  if (known_.lapsed != spent_) {
+  if (new_since_lapse_ < side_by_side) {
     unite(claims, known_.lapsed);
   }
   return claims;
@@ -133,10 +132,6 @@ bool pictures_sent::has_had(segment_number number) const {
 
 bool pictures_sent::has_missed(segment_number number) const {
   return holds(known_.missed, number) && !holds(known_.shown, number);
-}
-
-bool pictures_sent::was_sent_here(segment_number number) const {
-  return holds(sent_here_, number);
 }
 
 bool pictures_sent::is_claimed_here(segment_number number) const {
@@ -167,7 +162,8 @@ void pictures_sent::confirm(const wire::picture_report& told, const std::optiona
     tracked_untold_.clear();
   }
   if (others) {
-    has_history_ = true;
+    has_history_ = !others->shown.empty() || !others->missed.empty();
+    new_since_lapse_ = others->lapsed == known_.lapsed ? new_since_lapse_ : 0;
     known_.claimed.clear();
     known_.lapsed.clear();
     known_.add(*others);

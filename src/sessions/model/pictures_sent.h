@@ -4,7 +4,7 @@
 // Each lease round tells the replicas what this edge has sent, and brings back what the others have. An edge
 // can die with its last few segments untold, so a round also *claims* those that it may send next, and other
 // edges take them as sent. An edge gives up its claim when the viewer stops asking or leaves. The claim of
-// one that has failed stands until the viewer's next segment shows how far it got.
+// one that has failed stands until the viewer's next few segments show how far it got.
 //
 // Invariant: while the replicas answer, an edge sends an ad's picture only under a claim that they hold.
 #pragma once
@@ -17,6 +17,11 @@
 #include "sessions/sessions.pb.h"
 
 namespace touchline::sessions {
+
+/// A player can have requests for this many segments on their way, and they can come in any order.
+constexpr segment_number side_by_side = 3;
+/// For how long replicas remember a session that no edge reports.
+constexpr millis picture_memory_ms = 1'800'000;
 
 /// What one or more edges have said of a session.
 struct picture_report {
@@ -48,11 +53,10 @@ class pictures_sent {
   /// It has been sent, is on its way from this edge, or is claimed by another.
   [[nodiscard]] bool has_had(segment_number number) const;
   [[nodiscard]] bool has_missed(segment_number number) const;
-  [[nodiscard]] bool was_sent_here(segment_number number) const;
   [[nodiscard]] bool is_claimed_here(segment_number number) const;
   /// It is the last that was asked for here, or the next.
   [[nodiscard]] bool goes_on_at(segment_number number) const;
-  /// Whether the replicas remember that the session was served before this edge took it up.
+  /// Whether the replicas remember any picture that was sent to the session.
   [[nodiscard]] bool has_history() const { return has_history_; }
 
   /// For a round that is leaving.
@@ -65,10 +69,10 @@ class pictures_sent {
   [[nodiscard]] segment_ranges standing_claims() const;
 
   millis since_ms_;
-  picture_report known_;  // its claims are the other edges'
-  segment_ranges sent_here_;
+  picture_report known_;           // its claims are the other edges'
   segment_ranges tracked_untold_;  // an ad has five of these, so they are not repeated in every round
-  segment_ranges spent_;           // the lapsed claims, when a picture was last sent
+  segment_number new_since_lapse_ =
+      0;  // pictures that it had not had, sent since the lapsed claims last changed
   absl::InlinedVector<segment_number, 2> under_way_;
   std::optional<segment_number> last_asked_;
   segment_ranges reported_claim_;

@@ -10,7 +10,6 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis memory_ms = 1'800'000;
 constexpr millis sweep_ms = 60'000;
 constexpr std::size_t max_claims = 32;
 
@@ -21,7 +20,7 @@ void picture_log::observe(const wire::batch& batch, wire::answer& answer) {
   if (now_ms - swept_ms_ >= sweep_ms) {
     swept_ms_ = now_ms;
     absl::erase_if(sessions_,
-                   [now_ms](const auto& each) { return now_ms - each.second.heard_ms > memory_ms; });
+                   [now_ms](const auto& each) { return now_ms - each.second.heard_ms > picture_memory_ms; });
   }
   auto told = batch.pictures().begin();
   record_reader records(batch.records());
