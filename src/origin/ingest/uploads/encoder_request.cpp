@@ -178,10 +178,11 @@ bool encoder_request::all_take_bands(const match_metadata& match, const encoder_
                                      const encoder::track_set& tracks) {
   bool all_fit = true;
   bool refused = false;
+  std::set<std::uint64_t> seen;  // a multiplex is taken once for each of its tracks
   for (const encoder::taken_segment& taken : tracks.taken) {
     const encoder_run& run = *encoder::find_run(state, taken.segment.run());
-    if (!refused && !answered() && encoder::can_lead(state, run.init()) &&
-        taken.segment.verified_init() != run.init().hash()) {
+    if (!refused && !answered() && seen.insert(taken.segment.id()).second &&
+        encoder::can_lead(state, run.init()) && taken.segment.verified_init() != run.init().hash()) {
       all_fit &= takes_bands(match, {run.init().hash(), encoder::is_multiplex(run), {taken.segment.hash()}},
                              [&](const publish_result& refusal) {
                                refused = true;
