@@ -59,9 +59,10 @@ class Overflow(unittest.TestCase):
         return sessions, answers
 
     def stock_player_that_overflows(self, name: str, shared: bool = False) -> tuple[Any, str, Response]:
-        """Its join's answer, the URL of the newest segment, and the redirect. An edge revises its limit once
-        a period, so others may still fit first. Viewers who stop asking free their room, so none does."""
-        played = -1
+        """Its join's answer, the URL of its first segment, and the redirect. It is the next to join after one
+        who has overflowed. An edge revises its limit once a period, so others may still fit before that one,
+        and once just after it. Viewers who stop asking free their room, so none does."""
+        played, is_full, revisions = -1, False, 0
         while True:
             if (newest := self.newest(self.fitting[0])) != played:
                 played = newest
@@ -74,12 +75,19 @@ class Overflow(unittest.TestCase):
             joined = self.rig.enter(f"{name}-{len(self.everyone)}")
             self.everyone.append(joined["urls"][0])
             url = joined["playlist"].removesuffix("/master.m3u8") if shared else joined["urls"][0]
-            segment = f"{url}/{listed(self.rig.get(url + '/live.m3u8'))[-1]}"
+            names = listed(self.rig.get(url + "/live.m3u8"))
+            self.assertEqual([each for each in names if "/" in each], [])
+            is_held = shared and is_full  # until it comes
+            segment = f"{url}/{int(Path(names[-1]).stem) + is_held}.m4s"
             answer = self.rig.get(segment)
-            if answer.status == 307:
+            if answer.status == 307 and is_full:
                 return joined, segment, answer
-            self.assertEqual(answer.status, 200)
-            self.fitting.append(joined["urls"][0])
+            if answer.status != 307:
+                self.assertEqual(answer.status, 200)
+                self.fitting.append(joined["urls"][0])
+                revisions += is_full
+                self.assertLessEqual(revisions, 1)
+            is_full = answer.status == 307
 
     def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
         self.start("overflow", 1)
@@ -108,13 +116,9 @@ class Overflow(unittest.TestCase):
     def test_under_a_shared_url_segments_are_redirected_until_the_cdn_fails_the_player(self) -> None:
         self.start("overflow", 1, balancer="")
         self.crowd()
-        _, segment, _ = self.stock_player_that_overflows("television", shared=True)
+        _, segment, first = self.stock_player_that_overflows("television", shared=True)
         shared, name = segment.rsplit("/", 1)
         self.assertFalse(shared.startswith(self.edge.url))
-        name = f"{int(Path(name).stem) + 1}.m4s"
-        segment = f"{shared}/{name}"  # which is held until it comes
-        first = self.rig.get(segment)
-        self.assertEqual(first.status, 307)
         self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
         self.assertEqual([name for name in listed(self.rig.get(shared + "/live.m3u8")) if "/" in name], [])
 
@@ -127,16 +131,18 @@ class Overflow(unittest.TestCase):
     def check_revocation_during_a_held_request(self) -> None:
         joined = self.stock_player_that_overflows("pirate")[0]
         playlist = joined["urls"][0] + "/live.m3u8"
-        with closing(self.rig.connect(playlist)) as held:
+        with closing(self.rig.connect(playlist)) as held, closing(self.rig.connect(playlist)) as reload:
             self.rig.feed.send_signal(signal.SIGSTOP)
             time.sleep(0.5)  # for an upload that is under way
             newest = listed(self.rig.get(playlist))[-1]
-            self.rig.send(held, "GET", f"{joined['urls'][0]}/{int(Path(newest).stem) + 1}.m4s")
+            coming = int(Path(newest).stem) + 1
+            self.rig.send(held, "GET", f"{joined['urls'][0]}/{coming}.m4s")
+            self.rig.send(reload, "GET", f"{playlist}?_HLS_msn={coming}")
             revoke = f"{self.edge.url}{MATCH}/sessions/{joined['session']}"
             self.rig.request("DELETE", revoke, token=self.rig.cluster.operator_token)
             until(lambda: self.rig.get(playlist).status == 403)
             self.rig.feed.send_signal(signal.SIGCONT)
-            self.assertEqual(held.getresponse().status, 403)
+            self.assertEqual([each.getresponse().status for each in (held, reload)], [403, 403])
 
     def check_signed_url(self, url: str) -> None:
         parts = urlsplit(url)
