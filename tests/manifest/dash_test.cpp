@@ -212,5 +212,21 @@ TEST_F(dash, both_formats_offer_subtitles_in_the_viewers_language_and_none_that_
               AllOf(::testing::EndsWith("\n1.vtt\n"), Not(HasSubstr("EXT-X-MAP"))));
 }
 
+/// So a player of parts is well into a segment before it can fetch that segment's cues.
+TEST_F(dash, known_issue_subtitles_are_listed_as_far_as_the_pictures_parts_are) {
+  add_subtitles("es");
+  for (int part = 0; part < 5; ++part) {
+    next.add_parts()->set_duration_ms(400);
+  }
+  next.set_part_target_ms(440);
+  add(3);
+  match.open = std::make_shared<feed::held_seal>(next);
+  ASSERT_THAT(media_playlist(list_segments(match)), HasSubstr("3.m4s?part=0"));
+  const std::string listed =
+      media_playlist(derived_list(list_segments(match), {list_content::type::subtitles}));
+  ASSERT_THAT(listed, HasSubstr("2.vtt"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed, HasSubstr("3.vtt")), "");
+}
+
 }  // namespace
 }  // namespace touchline::manifest
