@@ -14,7 +14,7 @@ import { changeCommentary, nearestTrack, soundControllerFor } from "./commentary
 import { licensing } from "./licences.js";
 import { hasEnded } from "./playlist.js";
 import { Refusal, sleep } from "./routes.js";
-import { Gap, NewCommentary } from "./session.js";
+import { Gap, NewTrack } from "./session.js";
 import { Subtitles } from "./subtitles.js";
 
 export { Session, join } from "./session.js";
@@ -282,7 +282,7 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
           if (error instanceof Gap) {
             await atGap(error, hls, session, signal);
             await seek(error.next, true); // which ends this load
-            if (error instanceof NewCommentary) language = undefined; // it may be in the viewer's
+            if (error instanceof NewTrack) language = undefined; // it may be in the viewer's
           }
           throw error;
         }),

@@ -174,11 +174,12 @@ export const asSubtitles = (text) =>
 export const urlsIn = (text) => text.match(/^http\S+\/v1\/s\/[^/]+(?=\/live\.m3u8)/gm) ?? [];
 
 /**
- * The tracks of its commentaries.
+ * The folders of its commentaries and subtitles.
  * @param {string} text An edge's master playlist.
  * @returns {string[]}
  */
-export const commentariesIn = (text) => text.match(/(?<=^#EXT-X-MEDIA:TYPE=AUDIO.*\/tracks\/)\d+/gm) ?? [];
+export const alternativesIn = (text) =>
+  text.match(/(?<=^#EXT-X-MEDIA:.*\/)(tracks|subtitles)\/\d+(?=\/)/gm) ?? [];
 
 /**
  * The names of the tracks that it marks as the defaults.

@@ -10,7 +10,7 @@ import { readStream, versionShownBy } from "./metadata.js";
 import {
   MediaPlaylist,
   asSubtitles,
-  commentariesIn,
+  alternativesIn,
   defaultsIn,
   firstPlayable,
   ladderOf,
@@ -101,7 +101,7 @@ export async function join({ edge, match, token, choices, signal, onWait }) {
 }
 
 /** @param {Answer} answer A playlist. */
-const tracksIn = ({ headers }) => Number(headers.get("Touchline-Tracks"));
+const tracksIn = ({ headers }) => headers.get("Touchline-Tracks") ?? "";
 
 /** Old video does not go on from what has been listed: it has a gap there, or has left the match's window. */
 export class Gap extends Error {
@@ -116,8 +116,8 @@ export class Gap extends Error {
   }
 }
 
-/** The match has gained a commentary, which a player takes up only by starting again from the master playlist. */
-export class NewCommentary extends Gap {}
+/** The match has gained a commentary or subtitles, which a player takes up only by starting again from the master playlist. */
+export class NewTrack extends Gap {}
 
 export class Session {
   /** @type {(server: Server) => void} Told which node serves, at first and when it changes. */
@@ -167,8 +167,8 @@ export class Session {
   /** How long the line took over the last live segment. */
   #downloadMs = 0;
   #wantsStream = false;
-  /** How many tracks were live when that was last checked, and the commentaries that the player knows of. */
-  #offered = { tracks: 0, commentaries: commentariesIn("") };
+  /** Which tracks were live when that was last checked, and the commentaries and subtitles that the player knows of. */
+  #offered = { tracks: "", alternatives: alternativesIn("") };
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
   /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
@@ -259,7 +259,7 @@ export class Session {
     const early = this.#newest >= 0 ? await this.#readMaster(signal) : undefined;
     await this.#awaitNext(signal);
     const { text, tracks } = early ?? (await this.#readMaster(signal));
-    this.#offered = { tracks, commentaries: commentariesIn(text) };
+    this.#offered = { tracks, alternatives: alternativesIn(text) };
     this.adaptation.choose(); // for the segments before that one, which the player fetches first
     return topRenditionOf(text);
   }
@@ -281,7 +281,7 @@ export class Session {
     const isFirst = playlist.newest < 0;
     const answer = await this.#readPlaylist(0, least, signal, usable);
     if (this.#start !== undefined && playlist.oldest > this.#newest + 1) throw new Gap(-1, playlist.oldest);
-    if (!isFirst && tracksIn(answer) !== this.#offered.tracks) await this.#checkCommentaries(signal);
+    if (!isFirst && tracksIn(answer) !== this.#offered.tracks) await this.#checkAlternatives(signal);
     // A player that must skip anyway may go on from the oldest that is listed.
     if (playlist.oldest > this.#newest + 1 && !playlist.ended) playlist.keepNewest(SEGMENTS_IN_USE + 1);
     // A player begins a playlist that has ended at its start, which a resumed session has played.
@@ -605,10 +605,10 @@ export class Session {
    * Throws if the player lacks one.
    * @param {AbortSignal} signal
    */
-  async #checkCommentaries(signal) {
+  async #checkAlternatives(signal) {
     const { text, tracks } = await this.#readMaster(signal);
-    if (commentariesIn(text).some((each) => !this.#offered.commentaries.includes(each)))
-      throw new NewCommentary(this.#newest, this.#newest + 1);
+    if (alternativesIn(text).some((each) => !this.#offered.alternatives.includes(each)))
+      throw new NewTrack(this.#newest, this.#newest + 1);
     this.#offered.tracks = tracks;
   }
 

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { changeElsewhere, listsOnly, played, plays, startPlaying } from "./playing.js";
 import { callOrigin } from "./publisher.js";
+import { CATALOGUE, record } from "./subtitled_match.js";
 import { CHOICES, assertConsecutive, run, startPatientCluster } from "./support.js";
 
 async function fallsBehind(page, seconds) {
@@ -46,6 +47,39 @@ test("the player module", async (t) => {
     t.after(() => ingest.kill());
     await plays(page, 5);
     assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("takes up sound that leaves the number of tracks as it was", async (t) => {
+    const [card, loud] = ["two-rungs", "one-rung"].map((name) => join(cluster.dir, `${name}.mp4`));
+    await run("ffmpeg", ...`-v error -i ${input} -an -t 6 -s 426x240 -preset ultrafast ${card}`.split(" "));
+    await run("ffmpeg", ...`-v error -i ${input} -map 0:v -map 0:a:0 -c copy ${loud}`.split(" "));
+    assert.ok((await callOrigin(cluster, "operator", "PUT", "swapped", JSON.stringify(CATALOGUE))).ok);
+    await cluster.command("ingest", "--match", "swapped", "--input", card, "--rungs", "240,180");
+    const page = await startPlaying(t, cluster, "swapped");
+    await plays(page, 0);
+    const ingest = cluster.start("ingest", "--match", "swapped", "--input", loud, "--rungs", "180");
+    t.after(() => ingest.kill());
+    await page.waitForFunction(() => window.video.webkitAudioDecodedByteCount > 0);
+  });
+
+  await t.test("takes up subtitles that begin after it has, and misses no segment", async (t) => {
+    const subtitled = await record(cluster.dir, 60);
+    const clip = join(cluster.dir, "clip.mkv");
+    await run("ffmpeg", "-v", "error", "-i", subtitled, "-map", "0", "-sn", "-t", "6", "-c", "copy", clip);
+    assert.ok((await callOrigin(cluster, "operator", "PUT", "titled", JSON.stringify(CATALOGUE))).ok);
+    await cluster.command("ingest", "--match", "titled", "--input", clip, "--rungs", "180");
+    const page = await startPlaying(t, cluster, "titled", { ...CHOICES, language: "es" });
+    await plays(page, 0);
+    const ingest = cluster.start("ingest", "--match", "titled", "--input", subtitled, "--rungs", "180");
+    t.after(() => ingest.kill());
+    const shown = await page.waitForFunction(
+      () =>
+        [...window.video.textTracks].find(
+          ({ mode, activeCues }) => mode === "showing" && activeCues.length > 0,
+        )?.language,
+    );
+    assert.match(await shown.jsonValue(), /^es/);
     assertConsecutive((await played(page)).map(({ segment }) => segment));
   });
 

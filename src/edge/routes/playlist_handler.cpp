@@ -35,10 +35,17 @@ bool uses_init(const feed::match& match, const std::string& hash) {
          });
 }
 
-/// Counts the live encoder's tracks. A player that sees it change can read the master again.
+/// Stands for the live encoder's tracks and subtitles. A player that sees it change can read the master
+/// again.
 std::string tracks_header(const feed::match& match) {
-  const auto count = std::ranges::count(match.newest_seal().tracks(), false, &model::track::absent);
-  return count == 0 ? "" : fmt::format("Touchline-Tracks: {}\r\n", count);
+  std::string marks;
+  for (const model::track& each : match.newest_seal().tracks()) {
+    marks += each.absent() ? '-' : 't';
+  }
+  for (const model::subtitles& each : match.newest_seal().subtitles()) {
+    marks += each.track().absent() ? '-' : 's';
+  }
+  return marks.empty() ? "" : fmt::format("Touchline-Tracks: {}\r\n", marks);
 }
 
 /// How much a young match's playlists lack for VLC to start its usual 15 s behind. It passes over the first
