@@ -16,8 +16,11 @@ Both players then jump the gap once the track is back, and report no error. ffmp
 | List only the run after the gap | A viewer who is behind would lose what lies before it. |
 | Make silence in each codec | That leaves out pictures, and video that its encoder has encrypted. |
 
-**What remains.** A later tester, a model, found that Shaka still stops at a gap of 10 or 14 s. It fetches only 10 s past its playhead, so it never has anything to jump to. With `streaming.bufferingGoal` at 60 it passed.
+**What remains.** A later tester, a model, found that Shaka still stops at a gap of 10 or 14 s. It fetches only 10 s past its playhead, so it never has anything to jump to. It also lets no track run more than a segment ahead of another, and no manifest can change either rule.
+So [the manual's code](../../docs/dash.md#dashjs-and-shaka) lifts that goal while Shaka is buffering. It then stood for the 14 s of a live gap, and played on. A goal that is always long would keep old choices on screen in a replay.
+
+ffmpeg and mpv show no picture until the sound is back, since they read only the track that is furthest behind, and an empty segment does not move it. Only real silence in AC-3 or Opus would, and that was not built.
 
 **Cost.** The picture of the gap is not shown to a viewer of that track.
 
-**Test.** "dash.js and Shaka go on past sound that is missing", in `tests/web/stock_faults.test.js`.
+**Tests.** "dash.js and Shaka go on past sound that is missing" and "with the manual's code, Shaka goes on past a gap that is longer than its buffer", in `tests/web/stock_faults.test.js`. The latter has Shaka's expected failure, and `listings.Windows` has ffmpeg's.

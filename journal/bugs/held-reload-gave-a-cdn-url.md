@@ -8,4 +8,4 @@
 
 **Fix.** The edge judges revocation, territory and screens again as it answers, as it already did for a held segment.
 
-**Test.** `check_revocation_during_a_held_reload`, in `tests/one_name/test_cdn.py`.
+**Test.** `check_revocation_during_a_held_request`, in `tests/one_name/test_cdn.py`.

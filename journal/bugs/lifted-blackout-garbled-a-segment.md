@@ -9,4 +9,4 @@
 **Fix.** Each edge remembers lifted rules for 30 s. If one barred the viewer while the segment could be had, and this edge did not send the previous part, it sends a slate. So a viewer who had the match's first part from
 another edge sees that picture held to the end of the segment. Asking the replicas would be exact, but a part cannot wait for that.
 
-**Test.** `lifted_rules_test.cpp`. The check's 12 findings went. Its judge had to learn that such a segment may hold its picture.
+**Test.** `lifted_rules_test.cpp`, which also has the held picture as an expected failure. The check's 12 findings went. Its judge had to learn that such a segment may hold its picture.

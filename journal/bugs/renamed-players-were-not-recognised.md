@@ -14,4 +14,4 @@
 
 **What remains.** Android's player sends nothing of its own once it is renamed. It cannot be told from a script, which must be reset to keep the promise of 4 s.
 
-**Tests.** `response_expiry.spares_a_native_player_that_an_app_has_renamed`. One ffmpeg in `listings.Windows` has another name.
+**Tests.** `response_expiry.spares_a_native_player_that_an_app_has_renamed`. One ffmpeg in `listings.Windows` has another name. `response_expiry_test.cpp` has the expected failure for Android.
