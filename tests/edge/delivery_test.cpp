@@ -1,4 +1,5 @@
 // The edge's request path under load and faults. Most cases are runs that once failed: see journal/.
+#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
 
 #include "edge/routes/playlist_handler.h"
@@ -292,6 +293,14 @@ TEST_P(delivery, replicas_that_are_heard_and_give_no_lease_hold_up_one_segment_a
   const auto seen = net.run_s(6);
   EXPECT_EQ(seen.plain, 3);
   EXPECT_LT(seen.longest_ms, 100);
+}
+
+TEST_P(delivery, known_issue_the_segment_that_they_hold_up_is_late) {
+  simulated_network& net = start({.machines = 1}, 1);
+  net.edges[0].sessions.replicas_answer = false;
+  net.edges[0].sessions.replicas_heard = true;
+  const auto seen = net.run_s(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seen.longest_ms, promised_ms), "");
 }
 
 TEST_P(delivery, a_viewer_whose_preferences_were_lost_gets_plain_at_once_where_it_is) {

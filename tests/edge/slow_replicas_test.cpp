@@ -1,5 +1,5 @@
 // The real player and session client, with replicas that are slow or out of reach.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "edge/mixed_crowd.h"
 
@@ -74,6 +74,18 @@ TEST(unreachable_replicas, leave_time_for_a_burst_that_fills_most_of_the_link) {
     const auto seen = day.crowd.run_s(12);
     EXPECT_EQ(seen.late + seen.behind, 0) << phase_ms << ": " << seen;
   }
+}
+
+/// It cannot tell them from frozen ones until the origins have had time to call them dead.
+TEST(unreachable_replicas, known_issue_viewers_stay_for_plain_video_although_other_edges_could_serve_them) {
+  simulated_crowd crowd({.sites = 5});
+  crowd.join(audience, 2000);
+  crowd.run_s(12);
+  crowd.servers.world.cut({0}, {1, 2, 3, 4});
+  crowd.run_s(10);
+  const auto seen = crowd.run_s(6);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.without_preferences, 0), "");
 }
 
 TEST(frozen_replicas, are_not_sent_the_viewers_of_the_one_that_is_left) {

@@ -1,4 +1,6 @@
 
+#include <gtest/gtest-spi.h>
+
 #include "placement/failover_policy.h"
 #include "placement/match_day.h"
 
@@ -380,6 +382,21 @@ TEST(redirects, from_a_drained_machine_pass_over_a_frozen_one_until_it_wakes) {
   EXPECT_NE(other, who.at);
   day.sites.world[usual].resume();
   EXPECT_EQ(target_after_s(2), usual);
+}
+
+/// Nothing is due from that machine, so only the first redirect's probe can show its silence.
+TEST(redirects, known_issue_the_first_from_a_drained_machine_lead_to_a_frozen_one) {
+  match_day day({.sites = 4, .machines = 2});
+  day.fill(1);
+  const auto who = day.audience.viewers.front();
+  day.sites.set_state({who.at}, cluster::draining);
+  const auto target = [&] { return day.sites[who.at].service->redirect_unplaced(who.session, {}, false, 1); };
+  day.run_s(1);
+  const node_id usual = target().value();
+  day.run_s(2);
+  day.sites.world[usual].pause();
+  day.run_s(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(target(), usual), "");
 }
 
 TEST(redirects, from_a_drained_machine_do_not_lead_back_to_the_site_that_the_viewer_left) {
