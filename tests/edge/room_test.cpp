@@ -1,4 +1,5 @@
 // What viewers reserve of a link with a stated rate, and the room that this leaves in the whole network.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "edge/balancing.h"
@@ -233,6 +234,30 @@ TEST(room, but_not_to_one_whose_keepalives_have_just_stopped) {
   for (; std::cmp_less(next.session.shard, parts.view.map().shards_size()); ++next.session.shard) {
     EXPECT_EQ(parts.placement.redirect_unplaced(next, {}, false, 0), 2);
   }
+}
+
+/// VLC gives up at the third.
+TEST(room, a_stock_players_request_is_redirected_twice_at_most) {
+  three_sites crowd;
+  crowd.join(fit, 8000);
+  crowd.run_s(14);
+  simulated_edge& full = crowd.servers.edges[0];
+  const edge::edge_context& parts = full.core.context();
+  session_claims next{.match = simulated_cluster::match};
+  for (; parts.viewers.count() < 50; ++next.session.random) {
+    parts.viewers.take(next, false);
+  }
+  std::deque<simulated_connection> lines;
+  const auto headers_for = [&](std::string_view query) {
+    ++next.session.random;
+    simulated_connection& line = lines.emplace_back();
+    full.core.segments().get({{.query = query}, line.open(full), next, *parts.feed.find(next.match)},
+                             crowd.servers.published() - 1);
+    return line.last ? line.last->headers : "";
+  };
+  EXPECT_THAT(headers_for(""), ::testing::HasSubstr(".m4s?hops=1\r\n"));
+  EXPECT_THAT(headers_for("hops=1&rendition=any"), ::testing::HasSubstr(".m4s?rendition=any&hops=2\r\n"));
+  EXPECT_THAT(headers_for("hops=2"), ::testing::Not(::testing::HasSubstr("Location")));
 }
 
 TEST(room, an_overfull_edge_sends_on_no_more_viewers_at_once_than_others_have_places_for) {

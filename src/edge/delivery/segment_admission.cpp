@@ -1,8 +1,11 @@
 #include "edge/delivery/segment_admission.h"
 
 #include <absl/hash/hash.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "edge/delivery/segment_query.h"
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
 #include "model/tunables.h"
@@ -20,6 +23,15 @@ prometheus::Counter& hedge_counter(const char* outcome) {
 /// It may have left any of its edges, and comes back to this one after each redirect.
 bool is_stock_at_own_url(const edge_context& edge, const session_request& request) {
   return edge.urls.shared_url_of(request.http).empty() && !request.http.parameter("wait");
+}
+
+std::string with_hops(std::string_view query, int hops) {
+  std::vector<std::string> fields = absl::StrSplit(absl::string_view(query.data(), query.size()), '&', absl::SkipEmpty());
+  std::erase_if(fields, [](const std::string& each) { return each.starts_with("hops="); });
+  if (hops > 0) {
+    fields.push_back(fmt::format("hops={}", hops));
+  }
+  return absl::StrJoin(fields, "&");
 }
 
 }  // namespace
@@ -85,7 +97,10 @@ bool segment_admission::hold_hedge(const session_request& request,
 }
 
 viewer_slot* segment_admission::admit(const session_request& request, segment_number number,
-                                      std::uint16_t part, bool redirected) {
+                                      std::uint16_t part, std::uint8_t hops) {
+  // A stock player stays where it lands, so it gets a second try at room. VLC gives up at a third redirect.
+  const bool is_stock = is_stock_at_own_url(edge_, request);
+  const bool redirected = hops >= (is_stock ? max_hops : 1);
   viewer_slot* viewer = edge_.viewers.find(request.session.session);
   std::optional<node_id> elsewhere;
   node_id previous = 0;
@@ -102,7 +117,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
     elsewhere =
-        edge_.placement.redirect_unplaced(request.session, {avoids, is_stock_at_own_url(edge_, request)},
+        edge_.placement.redirect_unplaced(request.session, {avoids, is_stock},
                                           stays, absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
@@ -117,11 +132,10 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   }
   if (elsewhere && !by_shared_url && edge_.view.knows(*elsewhere)) {
     placed_elsewhere_.Increment();
-    // A move has a place reserved, and a stock player asks with no query. The rest go by hints.
-    const std::string_view query = request.http.query;
-    const bool counts = !redirected && !query.empty() && (viewer == nullptr || !viewer->moving_to);
+    // Only a move has a place reserved. The rest go by hints.
+    const bool is_move = viewer != nullptr && viewer->moving_to && !is_stock;
     redirect(request.reply, request.session, *elsewhere, request.track, number,
-             counts ? fmt::format("{}&hops=1", query) : std::string(query));
+             with_hops(request.http.query, is_move ? hops : hops + 1));
     return nullptr;
   }
   if (viewer == nullptr) {

@@ -62,7 +62,7 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   viewer_slot* viewer =
-      admission_.admit(request, static_cast<segment_number>(number), query->part, query->hops > 0);
+      admission_.admit(request, static_cast<segment_number>(number), query->part, query->hops);
   if (viewer == nullptr) {
     return;
   }
