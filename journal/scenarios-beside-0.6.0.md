@@ -19,4 +19,16 @@ No shipped scenario may have more late video than with 0.6.0 (7e6ba0cf). Single 
 
 The large differences were the host's. On four shared cores, `squeeze-cdn` had 29,339 late with 0.6.0 and 5,376 after, and its load generator was over a second behind in both. Such runs compare nothing.
 
-The 6% in two squeezes was [a real fault](bugs/seats-changed-hands-in-a-squeeze.md). In `own-lines`, the late are mostly stock players who allow a segment 0.8 s, on lines that need all of that.
+A second comparison had eight cores for each scenario, and seeds 11 to 13.
+
+| Scenario | Late with 0.6.0 | Late at 1d397bd4 |
+|---|---|---|
+| `squeeze` | 50,624, 50,291 and 53,215 | 53,101, 50,994 and 56,058 |
+| `squeeze-cdn` | 0, 0 and 46 | 0, 830 and 706 |
+| `full-network-cdn` | 0, 12 and 29 | 15, 7 and 1,538 |
+| `full-network` | 0, 0 and 0 | 0, 0 and 0 |
+
+`full-network`, which states no rate, admitted 3,217, 3,300 and 3,149 viewers with 0.6.0, and 2,765, 2,963 and 2,750 after. That 12% was not traced to one change. The servers took 4 to 14% more processor time in the squeezes.
+
+Two differences were real faults: [the few percent in the squeezes](bugs/seats-changed-hands-in-a-squeeze.md), and [the late segments with a CDN](bugs/retried-requests-were-not-sent-to-the-cdn.md). Neither fix changes admission.
+In `own-lines`, the late are mostly stock players who allow a segment 0.8 s, on lines that need all of that.

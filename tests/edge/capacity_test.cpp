@@ -156,7 +156,8 @@ TEST(dear_viewers, known_issue_a_rush_of_them_is_late_at_first) {
   std::uint64_t late = 0;
   for (std::uint64_t seed = 1; seed <= 20 && late == 0; ++seed) {
     simulated_crowd crowd({.sites = 1, .seed = seed});
-    crowd.servers.set_costs({.read_us = 40, .write_us = 5000, .render_ms = 0.01, .connection_us = 1500, .join_us = 600});
+    crowd.servers.set_costs(
+        {.read_us = 40, .write_us = 5000, .render_ms = 0.01, .connection_us = 1500, .join_us = 600});
     crowd.join(300, 4000);
     late = crowd.run_s(14).late;
   }

@@ -78,6 +78,17 @@ TEST_F(cdn_queue, requests_for_sound_send_nobody_there_from_a_link_that_fits) {
   }
 }
 
+/// The link has room for them all, but not in what is left of this period.
+TEST_F(cdn_queue, those_whose_wait_has_run_out_are_sent_there_too_if_a_burst_will_end_late) {
+  add(36, "wait=200&cdn=1");
+  net.run_s(6);
+  const auto from_cdn = [this] { return std::ranges::count_if(apps, &app::from_cdn); };
+  ASSERT_EQ(from_cdn(), 0);
+  machine.compositor.cost_ms = 800;
+  net.run_s(4);
+  EXPECT_GT(from_cdn(), 0);
+}
+
 TEST_F(cdn_queue, those_who_are_there_do_not_wait_for_a_backlog_of_other_viewers_video) {
   add(43, "wait=4000");
   add(10, "wait=4000&cdn=1");

@@ -1,6 +1,6 @@
 // The edge's request path under load and faults. Most cases are runs that once failed: see journal/.
-#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "edge/routes/playlist_handler.h"
 #include "edge/simulated_network.h"

@@ -5,9 +5,9 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "edge/delivery/segment_query.h"
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
+#include "edge/delivery/segment_query.h"
 #include "model/tunables.h"
 
 namespace touchline::edge {
@@ -26,7 +26,8 @@ bool is_stock_at_own_url(const edge_context& edge, const session_request& reques
 }
 
 std::string with_hops(std::string_view query, int hops) {
-  std::vector<std::string> fields = absl::StrSplit(absl::string_view(query.data(), query.size()), '&', absl::SkipEmpty());
+  std::vector<std::string> fields =
+      absl::StrSplit(absl::string_view(query.data(), query.size()), '&', absl::SkipEmpty());
   std::erase_if(fields, [](const std::string& each) { return each.starts_with("hops="); });
   if (hops > 0) {
     fields.push_back(fmt::format("hops={}", hops));
@@ -116,9 +117,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     // One who can be moved is better served now, and then sent to a place that is reserved for it.
     const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
-    elsewhere =
-        edge_.placement.redirect_unplaced(request.session, {avoids, is_stock},
-                                          stays, absl::HashOf(request.track, number, part));
+    elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, is_stock}, stays,
+                                                  absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (viewer->moving_to &&

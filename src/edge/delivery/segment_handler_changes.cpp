@@ -104,7 +104,8 @@ bool segment_handler::follow_move(id which) {
   placed_elsewhere_.Increment();
   admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
                       request->number,
-                      request->query_with(request->has_wait ? fmt::format("wait={}", left_ms) : fmt::format("hops={}", request->hops + 1)));
+                      request->query_with(request->has_wait ? fmt::format("wait={}", left_ms)
+                                                            : fmt::format("hops={}", request->hops + 1)));
   finish(which);
   return true;
 }
