@@ -161,9 +161,10 @@ bool segment_handler::shed(const delivery_queue::item& next) {
   const std::size_t waiting =
       std::min<std::size_t>(held_.size() - early_.count() - beside_burst_, edge_.viewers.live_here());
   // One who asked late may have its own line to blame, unless it had asked in time and was told to ask again.
-  const millis queued_ms = request.early || request.viewer->told_to_retry ? request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() +
-                                               load_.time_for_segments_ms(waiting)
-                                         : 0;
+  const millis queued_ms =
+      request.early || request.viewer->told_to_retry
+          ? request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() + load_.time_for_segments_ms(waiting)
+          : 0;
   if (!edge_.cdn.shed(*request.viewer, request.cdn, *request.match,
                       seats_.link_carries(*request.viewer) ? queued_ms : promised_ms)) {
     return false;
