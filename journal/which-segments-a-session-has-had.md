@@ -34,7 +34,7 @@ A segment with an event that finds a gap waits for one round, in case another ed
 
 ## What its tester found
 
-A model found five ways in which a whole ad still lost events. In each, a rule that was meant to keep a tail from counting took doubt for knowledge.
+A model found six ways in which a whole ad still lost events. In each, a rule that was meant to keep a tail from counting took doubt for knowledge.
 
 | Story | Cause | Now | Test |
 |---|---|---|---|
@@ -43,3 +43,4 @@ A model found five ways in which a whole ad still lost events. In each, a rule t
 | The replicas have restarted, and the viewer goes on through a balancer | The second edge took the first one's empty report for a history. | Only a picture is one. | `an_ad_that_the_replicas_know_nothing_of…` |
 | A request overtakes two others just after a seek | Overtaking needed the segment before the gap. | It does not, so a seek onto an ad's second or third segment can earn that one event. | `and_after_a_seek_to_the_ads_start` |
 | A viewer pauses in an ad at the last edge of 0.6.0, which is then upgraded | Edges asked only whether the cluster was mixed now. | They believe viewers for 30 minutes more. | It needs the old program. |
+| During an upgrade, a live viewer behind a balancer takes one segment from an edge of 0.6.0 | Allowance for old edges was made only when a request arrived, and another edge's claim hid the gap then. | It is made when the picture is sent. | It needs the old program. |

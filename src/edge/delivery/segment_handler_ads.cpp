@@ -108,7 +108,7 @@ bool completes_unbegun_ad(const segment_request& request, const ad_window& due) 
 }
 
 /// Where that cannot be known, the viewer has the benefit of the doubt.
-bool played_from_start(const segment_request& request, const ad_window& due) {
+bool played_from_start(const segment_request& request, const ad_window& due, bool all_edges_report) {
   const viewer_slot& viewer = *request.viewer;
   const segment_number first = first_of_ad(request, due);
   if (!request.followed || missed_start(request, due) ||
@@ -121,7 +121,7 @@ bool played_from_start(const segment_request& request, const ad_window& due) {
   }
   return !viewer.pictures->has_missed(*lacking) &&
          ((may_have_overtaken(request, *lacking) && !completes_unbegun_ad(request, due)) ||
-          request.past == past_check::unanswered);
+          request.past == past_check::unanswered || !all_edges_report);
 }
 
 }  // namespace
@@ -194,8 +194,7 @@ void segment_handler::settle_past(id which, past_check outcome) {
   request->past = outcome;
   viewer_slot& viewer = *request->viewer;
   if (const model::ad_break* pause = break_of(*request); pause != nullptr && outcome == past_check::settled) {
-    const bool is_known = edge_.clock.now_ms() >= untold_pictures_until_ms_ &&
-                          (viewer.knows_past || viewer.pictures->has_history() || has_just_joined(*request));
+    const bool is_known = viewer.knows_past || viewer.pictures->has_history() || has_just_joined(*request);
     viewer.knows_past = true;
     if (!is_known) {
       viewer.pictures->presume_shown(pause->first_segment(), request->number);
@@ -283,9 +282,10 @@ void segment_handler::ask_for_ads(const segment_request& request, std::function<
 // earns what the viewer's pod says, or nothing.
 bool segment_handler::may_earn(const segment_request& request, const render::delivery& ready) const {
   const model::ad_break* pause = break_of(request);
-  return pause == nullptr ||
-         (ready.ads == ads_due(request, *pause) && (!ready.ads || played_from_start(request, ready.ads)) &&
-          decisions_.knows_pod(request.viewer->place.session.session, *pause));
+  const bool all_edges_report = edge_.clock.now_ms() >= untold_pictures_until_ms_;
+  return pause == nullptr || (ready.ads == ads_due(request, *pause) &&
+                              (!ready.ads || played_from_start(request, ready.ads, all_edges_report)) &&
+                              decisions_.knows_pod(request.viewer->place.session.session, *pause));
 }
 
 void segment_handler::note_ads_sent(const segment_request& request, const render::delivery& ready) {
