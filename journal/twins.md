@@ -105,13 +105,26 @@ A cure needs one write for all of a segment's tracks, and none for a segment tha
 - An ordinary backup that runs behind now repeats nothing by its stated times, and loses up to a segment in place of 1.5 s. One that keeps up can still repeat 0.5 s. Taking its times at their word as well was
   tried: a backup with the same cuts, whose uploads came 400 ms sooner, then lost a whole segment where it had lost nothing.
 
-## Sixteen tracks on four cores
+## Sixteen tracks
 
-`experiments/regions/twins.py` was played at 150 ms, with the cluster and both encoders on four cores of a busy host. No frame was lost. These are the longest waits between segments, from one run each.
+`experiments/regions/twins.py` was played at 150 ms. Each row is one run, and gives a viewer's longest wait between segments, which is promised to be at most 4 s.
+The first rows are from before [the takeover was traced](bugs/twins-took-over-late-between-regions.md). Four more runs of that code, on eight cores of their own, had 4 losses of 16 over 4 s, and the worst took 6.1 s.
 
-| | No fault | Killed | Frozen | Cut off | Wiped |
-|---|---|---|---|---|---|
-| Whole segments | 3.1 s | 3.1 s | **5.3 s** | 2.5 s | 2.4 s |
-| Five parts | 3.0 s | 3.0 s | 3.3 s | 3.6 s | **4.6 s** |
+| Code | Cores | Segments | Killed | Frozen | Cut off | Wiped |
+|---|---|---|---|---|---|---|
+| Before | Four, on a busy host | Whole | 3.1 s | **5.3 s** | 2.5 s | 2.4 s |
+| | | In parts | 3.0 s | 3.3 s | 3.6 s | **4.6 s** |
+| | Eight, beside compilers | Whole | 3.6 s | 3.6 s | **4.6 s** | **4.8 s** |
+| | Four, beside compilers | Whole | 3.9 s | **5.4 s** | 3.8 s | **4.5 s** |
+| | | In parts | 2.9 s | 2.8 s | 2.7 s | 2.6 s |
+| After, with tracing | Four of their own | Whole | 3.0 s | 2.9 s | **4.1 s** | 3.4 s |
+| | | Whole | 3.6 s | **4.4 s** | **4.2 s** | 3.3 s |
+| | | In parts | 3.2 s | 3.1 s | 3.5 s | **4.8 s** |
+| After | Eight of their own | Whole | 3.3 s | 3.0 s | 3.5 s | **4.7 s** |
+| | | Whole | 3.5 s | 3.9 s | 2.6 s | 2.9 s |
+| | | In parts | 2.8 s | **4.4 s** | 3.3 s | **4.5 s** |
 
-Two of the eight losses took over 4 s. They were not traced. A slow election would explain them, and so would the shortage of processors.
+None of these lost a frame. The worst wait fell from 6.1 to 4.8 s, but **no fewer losses broke the promise:** 7 of 24 did. Of the four that were traced, three followed elections of 1.4 to 1.7 s, and one an election of 0.7 s.
+
+Five runs with only some of the fixes had 3 losses of 20 over 4 s, and three waits of 3.9 to 7.6 s [as a twin returned](bugs/returning-twin-held-up-the-live-one.md). The six runs after that fix had none.
+Two runs were on cores so full that the encoders fell far behind their source. One of them, of the earlier code in parts, lost 18 s of video. The other, with the first four fixes, lost none, and had a wait of 32 s.

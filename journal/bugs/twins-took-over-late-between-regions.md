@@ -1,6 +1,6 @@
 # With origins 150 ms apart, a twin took over too late when a region was lost
 
-**Open,** in part. Six causes are mended, but a slow election still makes a segment late.
+**Open,** in part. Six causes are mended, but a takeover is still late after about a quarter of these losses.
 
 **Found by** a developer, a model, with `experiments/regions/twins.py`. Two `ingest`s sent 16 tracks, and the live one's region was killed, frozen, cut off and wiped. No frame was lost, but in 4 losses of 16 a viewer waited over 4 s between segments, and once 6.1 s.
 
