@@ -23,6 +23,9 @@ or a missed goal for speed. Unless a row names a run or an entry, its reason com
 | Events show late while `ingest` starts, works off a backlog or polls its source | The picture's true time is unknown, and a guess must err on the late side to keep promise 1. |
 | ffmpeg, GStreamer, VLC or mpv loses its site without a balancer that holds whole answers | They know one URL and never ask again. The manual gives such a balancer. |
 | A stock player in a browser waits seconds for a silent site | The time-outs are its own, and a silent site can tell it nothing. |
+| A stock player's edge is slow, and its next two URLs are both in silent sites | Its three time-outs of 0.8 s are more than the promise allows, and they are its own. [One segment of 19 million](the-whole-final.md) was late that way. |
+| A drained edge sends a player that names no `from` back to the site that it has left | Nothing in its request says where it has been. It loses one time-out, and goes on to its next URL. |
+| Viewers wait while an encoder that is still connected stalls in mid-segment | The video does not exist yet. Closing the segment short would lose what the encoder then sends. |
 | The CDN fails, and its viewers do not fit the edges' links | The links cannot carry them, and those who are at the edges come first. |
 | Nodes that `rotate --force` passed over hear only each other | They cannot learn of the rotation. `--force` is the operator's word that they are down. |
 | An origin stops when a shared etcd's revision falls after a crash | That is a bug of etcd, mended in 3.4.32 and 3.5.14. The member then judges writes differently from the others, so stopping is right. |
@@ -41,6 +44,7 @@ or a missed goal for speed. Unless a row names a run or an entry, its reason com
 | Origins, backups and the bucket hold a protected match in the clear, and a node that is broken into can forge data | The promises cover faults, and not a hostile node. The manual says what to rotate. |
 | An erased member's hash stays, as do old bytes in ledgers and backups | The hash is what keeps a restore from undoing the erasure. |
 | A stock player gets 410 an hour after the whistle | A bill must become final, and such a player cannot be told to join again. |
+| `init` requires a link's rate only if a host or the shared URL is public | Scripts that follow 0.6.0's manual make trial clusters on private addresses, and must keep working. `init` cannot tell those from real hosts behind a NAT, and a node cannot refuse to start, since old settings must work too. For such hosts it prints a reminder, and the edges estimate the rate. |
 | Joins are refused to keep room for lost sites, and a slow host sends plain video | That is what promise 4 asks for. |
 | Some players need the manual's code for keys, low latency or a lost site, or cannot follow a rotation of keys | The faults are in those players. The README lists those that testers have met. |
 
@@ -54,4 +58,5 @@ or a missed goal for speed. Unless a row names a run or an entry, its reason com
 | A large bill takes over a minute to become final | In one run with 400,000 sessions, totals could not be read for 17.2 s of that, which is within promise 3. A million was not tried. |
 | Video was late on hosts that had no processor left for the nodes | The same runs were clean on cores of their own. |
 | 1.2 million viewers, a match of two hours, and televisions, phones and Safari have not been played on this code | These are runs that have not been made. |
+| One burst of whole HD segments once took a second longer than the others, and [44 viewers were late](the-whole-final.md) | It has not been seen again, and its cause is not known, so no test can show it. |
 | Two nodes died or stayed away while frozen on a shared host, and four segments once had no receipt | None has recurred. They are unexplained, and not disproved. |
