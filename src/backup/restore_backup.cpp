@@ -260,6 +260,12 @@ void claim_bucket(const cluster::node_settings& node, const bucket_shares& bucke
   }
 }
 
+void require_own_list(const operators_word& word, const std::string& cluster_id) {
+  if (word.list && !word.list->cluster_id.empty() && word.list->cluster_id != cluster_id) {
+    throw std::runtime_error("the list of revocations is of another cluster than the backup; use this one's");
+  }
+}
+
 void warn_of_moves_back(const std::vector<std::string>& names) {
   if (!names.empty()) {
     log::warn(
@@ -278,6 +284,7 @@ cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<c
   const backup_folder from{folder};
   ctl::progress shown;
   cluster::data_owner owner = from.verify(policy);
+  require_own_list(word, owner.cluster_id);
   owner.store = util::stable_hash(owner.store, attempt);
   std::vector<const cluster::node_settings*> with_data;
   std::list<util::file_lock> locks;

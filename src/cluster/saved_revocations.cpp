@@ -132,7 +132,9 @@ std::optional<revocation_backup> read_revocations(const fs::path& file) {
   if (!bytes.starts_with(util::sha256(contents)) || !copy.ParseFromString(contents)) {
     return std::nullopt;
   }
-  revocation_backup all{.entries = copy.entries(), .lost_before_epoch = copy.lost_before_epoch()};
+  revocation_backup all{.entries = copy.entries(),
+                        .lost_before_epoch = copy.lost_before_epoch(),
+                        .cluster_id = copy.cluster_id()};
   for (std::string& page : *copy.mutable_pages()) {
     const page_id id = id_of_page(page);
     all.pages.emplace(id, share(std::move(page)));
@@ -144,6 +146,7 @@ void write_revocations(const fs::path& file, const revocation_backup& all) {
   revocation_copy copy;
   *copy.mutable_entries() = all.entries;
   copy.set_lost_before_epoch(all.lost_before_epoch);
+  copy.set_cluster_id(all.cluster_id);
   for (const auto& [id, bytes] : all.pages) {
     copy.add_pages(*bytes);
   }

@@ -27,6 +27,7 @@ struct revocation_backup {
   revocation_list entries;
   page_map pages;
   std::uint64_t lost_before_epoch = 0;  // as in map.proto; a merge leaves it alone
+  std::string cluster_id;               // likewise
 
   void merge(revocation_backup other);
 };

@@ -328,6 +328,16 @@ TEST_F(later_revocations, come_back_from_the_operators_list_though_it_was_forgot
   EXPECT_THAT(restore("2").output, HasSubstr("Revocations stay in force"));
 }
 
+TEST_F(later_revocations, of_another_cluster_are_refused) {
+  cluster::revocation_backup list = cluster::read_revocations(operators_list).value();
+  ASSERT_FALSE(list.cluster_id.empty());
+  list.cluster_id += "0";
+  cluster::write_revocations(operators_list, list);
+  const outcome refused = restore();
+  EXPECT_EQ(refused.status, 2);
+  EXPECT_THAT(refused.output, HasSubstr("of another cluster"));
+}
+
 TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
   wipe_disks(survivor);
   for (const ctl::node_record& node : cluster.file().nodes) {
