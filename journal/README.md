@@ -179,6 +179,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [feature-floor](feature-floor.md) | A stored floor of features | |
 | [witnesses](witnesses.md) | Witnesses of a disk that has gone back in time | |
 | [upgrades-to-0.7.0](upgrades-to-0.7.0.md) | Upgrading 0.5.0 and 0.6.0 with viewers | |
+| [which-segments-a-session-has-had](which-segments-a-session-has-had.md) | How edges know that an ad was played from its start | |
 | [lasting-decisions](lasting-decisions.md) | Erasures and removals last as revocations do | |
 
 ## Testing and measuring
@@ -187,6 +188,7 @@ Each bug has [an entry of its own](bugs/README.md).
 |---|---|---|
 | [limits-and-their-reasons](limits-and-their-reasons.md) | Limits that are not listed as bugs, and why | |
 | [fault-runs](fault-runs.md) | Every rehearsal with faults, failures included | |
+| [scenarios-beside-0.6.0](scenarios-beside-0.6.0.md) | The shipped scenarios beside 0.6.0 | |
 | [independent-check](independent-check.md) | Every run of the check that shares no code with the product | |
 | [ledger-simulation](ledger-simulation.md) | Simulating the session store | |
 | [upload-to-viewer](upload-to-viewer.md) | One simulation from an upload to a viewer, and the seal's invariants | |

@@ -13,6 +13,8 @@ An entry that is not marked open may still end with a part that remains.
 | [ad-decisions-turned-a-lost-site-into-an-outage](ad-decisions-turned-a-lost-site-into-an-outage.md) | With an ad server, one lost site took down the rest |  |
 | [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
 | [ad-server-heard-of-ad-free-members](ad-server-heard-of-ad-free-members.md) | An ad server was asked about ad-free members |  |
+| [ad-was-void-after-a-pause](ad-was-void-after-a-pause.md) | An ad that was shown whole was void after a change of edge and a pause |  |
+| [ad-was-void-at-several-edges](ad-was-void-at-several-edges.md) | An ad was void when a buffer was filled at several edges |  |
 | [add-and-remove-waited-for-each-other](add-and-remove-waited-for-each-other.md) | After a region was lost during a replacement, `add` and `remove` waited for each other |  |
 | [add-beside-a-cut-stopped-totals](add-beside-a-cut-stopped-totals.md) | An `add` while one site was cut from the other edges stopped every match's totals |  |
 | [add-did-not-wait-for-a-moved-origin](add-did-not-wait-for-a-moved-origin.md) | `add` reported success while a moved origin was not running |  |
@@ -28,6 +30,7 @@ An entry that is not marked open may still end with a part that remains.
 | [amends-in-capitals-counted-twice](amends-in-capitals-counted-twice.md) | A goal that was corrected with `"Amends"` counted twice |  |
 | [an-outage-failed-every-readiness-check](an-outage-failed-every-readiness-check.md) | When no site had the feed, the balancer dropped every edge |  |
 | [announced-ad-outlived-its-break](announced-ad-outlived-its-break.md) | An ad that was announced within a break began a new one after the early return |  |
+| [another-clusters-list-passed-for-whole](another-clusters-list-passed-for-whole.md) | A restore took another cluster's list of revocations |  |
 | [archive-did-not-notice-its-losses](archive-did-not-notice-its-losses.md) | The archive did not notice missing or emptied files |  |
 | [archive-stayed-full](archive-stayed-full.md) | The archive did not resume after a shortage of room |  |
 | [arrivals-filled-twice-the-limit](arrivals-filled-twice-the-limit.md) | An edge took stock players up to twice its limit |  |
@@ -73,7 +76,7 @@ An entry that is not marked open may still end with a part that remains.
 | [copied-session-met-409s](copied-session-met-409s.md) | A second device's change waited through a run of 409s |  |
 | [corrected-goal-flashed-disallowed](corrected-goal-flashed-disallowed.md) | Correcting a scorer flashed "Goal disallowed" beside an unchanged score |  |
 | [corrupt-base-was-relayed](corrupt-base-was-relayed.md) | A corrupt base was kept, and relayed to a whole site |  |
-| [corrupt-disks-looked-intact](corrupt-disks-looked-intact.md) | Corruption of most of a shard's disks lost impressions and reported nothing | Partly open |
+| [corrupt-disks-looked-intact](corrupt-disks-looked-intact.md) | Corruption of most of a shard's disks lost impressions and reported nothing |  |
 | [corrupt-etcd-value](corrupt-etcd-value.md) | One flipped bit at one etcd member changed the score everywhere | Partly open |
 | [corrupt-row-in-a-backup](corrupt-row-in-a-backup.md) | One flipped bit gave a complete backup that could not be restored |  |
 | [corruption-waited-for-the-next-match](corruption-waited-for-the-next-match.md) | Corruption that a backup found was not mended until the next match |  |
@@ -86,6 +89,7 @@ An entry that is not marked open may still end with a part that remains.
 | [cut-off-gateway-stopped-old-video](cut-off-gateway-stopped-old-video.md) | One edge that reached no origin stopped its site's old video |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
+| [damaged-page-passed-for-whole](damaged-page-passed-for-whole.md) | A list with a damaged page passed for whole, and lifted revocations | Partly open |
 | [dash-listed-lost-segments](dash-listed-lost-segments.md) | DASH listed segments that the archive had lost |  |
 | [dash-stopped-at-a-gap-in-one-track](dash-stopped-at-a-gap-in-one-track.md) | dash.js and Shaka stopped for good at a gap in one track | Partly open |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
@@ -104,13 +108,14 @@ An entry that is not marked open may still end with a part that remains.
 | [drain-beside-a-cut-stopped-writes](drain-beside-a-cut-stopped-writes.md) | Draining one site of three, while another was cut from the edges, stopped every write |  |
 | [drain-ended-before-the-copy](drain-ended-before-the-copy.md) | With a season of matches, a drain made every edge unhealthy, and ended before the copies did |  |
 | [drain-left-deliveries-unstored](drain-left-deliveries-unstored.md) | A machine that `drain` called safe to stop took its newest deliveries with it |  |
+| [drain-sent-vlc-through-three-redirects](drain-sent-vlc-through-three-redirects.md) | A drain sent VLC through three redirects, and it stopped |  |
 | [drained-edge-kept-a-revocation](drained-edge-kept-a-revocation.md) | A session that was revoked at a drained edge was not listed in the map |  |
 | [drained-edge-sent-viewers-back](drained-edge-sent-viewers-back.md) | A drained edge sent viewers back to the site that they could not reach |  |
 | [drained-edge-sent-viewers-to-a-frozen-one](drained-edge-sent-viewers-to-a-frozen-one.md) | A drained edge sent viewers to a frozen machine for 20 s |  |
 | [drained-edge-served-some-parts](drained-edge-served-some-parts.md) | A drained edge served every fourth part itself, so a stock player's segments earned no impressions |  |
 | [drained-site-fired-an-alert](drained-site-fired-an-alert.md) | A site that was drained and stopped fired a critical alert |  |
 | [dropped-link-ends-the-match](dropped-link-ends-the-match.md) | With `--end`, a dropped link ended the match for good |  |
-| [earlier-drill-undid-an-erasure](earlier-drill-undid-an-erasure.md) | A restore on the hosts of an earlier drill undid an erasure |  |
+| [earlier-drill-undid-an-erasure](earlier-drill-undid-an-erasure.md) | A restore on the hosts of an earlier drill undid an erasure | Partly open |
 | [early-change-of-language](early-change-of-language.md) | A change of language while the first picture loaded gave no picture, or one 30 s behind |  |
 | [early-edge-guessed-features](early-edge-guessed-features.md) | An edge that was upgraded before its origins guessed their release |  |
 | [early-request-fixed-a-stale-turn](early-request-fixed-a-stale-turn.md) | An early request fixed a whole turn from an old seal |  |
@@ -128,9 +133,9 @@ An entry that is not marked open may still end with a part that remains.
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [erased-member-counts-as-several](erased-member-counts-as-several.md) | Open: a report counts each session of an erased member as a member | Partly open |
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
-| [erased-session-has-the-first-language](erased-session-has-the-first-language.md) | Open: an erased session can be reported under the wrong language |  |
+| [erased-session-has-the-first-language](erased-session-has-the-first-language.md) | An erased session was reported under the wrong language |  |
 | [erasure-missed-a-new-session](erasure-missed-a-new-session.md) | An erasure missed a session that had just begun |  |
-| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made |  |
+| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made | Open |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
 | [escaped-macro-was-not-filled-in](escaped-macro-was-not-filled-in.md) | A beacon's macro was not filled in if its brackets were escaped |  |
 | [etcd-member-ran-through-a-restore](etcd-member-ran-through-a-restore.md) | An etcd member that ran through a restore did not join the restored etcd |  |
@@ -156,7 +161,9 @@ An entry that is not marked open may still end with a part that remains.
 | [first-sound-published-as-picture](first-sound-published-as-picture.md) | A first segment of sound was published as picture, and the sound was then lost |  |
 | [five-origins-followed-the-stale-log](five-origins-followed-the-stale-log.md) | With five origins, `follow-survivor` followed the stale log, or hung | Partly open |
 | [flipped-bit-in-the-schema](flipped-bit-in-the-schema.md) | One flipped bit in the first page of `ledger.db` left an edge unhealthy for good |  |
-| [flipped-key-in-etcd](flipped-key-in-etcd.md) | A flipped bit in a key or a revision of etcd's file is not detected | Open |
+| [flipped-index-hid-a-snapshot](flipped-index-hid-a-snapshot.md) | A flipped bit in a ledger's index hid a snapshot |  |
+| [flipped-index-hid-rows](flipped-index-hid-rows.md) | A flipped bit in a ledger's index hid rows, and nothing said so |  |
+| [flipped-key-in-etcd](flipped-key-in-etcd.md) | A flipped bit in a key or a revision of etcd's file was not detected | Open |
 | [floor-waited-for-its-slowest-core](floor-waited-for-its-slowest-core.md) | The benchmark's floor waited for its slowest core |  |
 | [follow-survivor-beside-a-standby](follow-survivor-beside-a-standby.md) | `recover follow-survivor` lost writes that the standby origin still held |  |
 | [follow-survivor-split-etcd](follow-survivor-split-etcd.md) | `follow-survivor` split etcd in two |  |
@@ -165,6 +172,7 @@ An entry that is not marked open may still end with a part that remains.
 | [full-disk-left-a-false-loss](full-disk-left-a-false-loss.md) | A disk that was once full during a repair made a later fault stop the totals for good |  |
 | [full-disks-leave-gaps](full-disks-leave-gaps.md) | Full disks leave gaps in a replay (open) | Open |
 | [full-disks-uploaded-pages-twice](full-disks-uploaded-pages-twice.md) | With full disks, each page was uploaded twice |  |
+| [full-edges-passed-stock-players-to-and-fro](full-edges-passed-stock-players-to-and-fro.md) | Full edges passed stock players to and fro, or took them back after one segment |  |
 | [full-list-of-revoked-sessions](full-list-of-revoked-sessions.md) | The map listed only 5,000 revoked sessions |  |
 | [gap-after-a-restart-without-sound](gap-after-a-restart-without-sound.md) | A commentary had gaps until a restarted encoder's sound came |  |
 | [gap-in-the-only-commentary](gap-in-the-only-commentary.md) | One missing segment of the only commentary stalled stock players |  |
@@ -228,6 +236,7 @@ An entry that is not marked open may still end with a part that remains.
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
 | [late-start-of-a-track](late-start-of-a-track.md) | Sound that started over 1.5 s from its picture was dropped for the whole match |  |
 | [late-subtitle-moved-the-others](late-subtitle-moved-the-others.md) | One late subtitle moved those that came in time |  |
+| [lease-wait-cost-a-stock-player-its-turn](lease-wait-cost-a-stock-player-its-turn.md) | A wait for its lease cost a stock player its turn |  |
 | [leave-cut-off-stock-players](leave-cut-off-stock-players.md) | `leave` said "safe to stop", and cut off the players that had not moved |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
 | [lifted-blackout-garbled-a-segment](lifted-blackout-garbled-a-segment.md) | A lifted blackout garbled the rest of a segment |  |
@@ -261,7 +270,9 @@ An entry that is not marked open may still end with a part that remains.
 | [lost-sites-looked-like-slow-compositing](lost-sites-looked-like-slow-compositing.md) | With two of three sites lost, the last said that it was short of compositing |  |
 | [lost-track-held-video-between-regions](lost-track-held-video-between-regions.md) | One lost file made video late between regions |  |
 | [machine-that-missed-a-rotation](machine-that-missed-a-rotation.md) | A machine that missed a rotation came back as healthy |  |
+| [manual-left-origins-with-old-settings](manual-left-origins-with-old-settings.md) | The manual left the other origins with a moved origin's old address |  |
 | [manuals-hlsjs-settings-stalled-parts](manuals-hlsjs-settings-stalled-parts.md) | With the manual's settings, hls.js stalled in parts |  |
+| [manuals-recover-empty-was-refused](manuals-recover-empty-was-refused.md) | The manual's `recover empty` was refused |  |
 | [many-incidents-froze-the-origins](many-incidents-froze-the-origins.md) | Tens of thousands of incidents in one segment froze all three origins |  |
 | [master-before-the-first-segment](master-before-the-first-segment.md) | A stock player that opened a match before its first segment had no sound for the whole match |  |
 | [master-misdescribed-tracks](master-misdescribed-tracks.md) | The master hid HDR and channels, and gave a still card's bit rate |  |
@@ -276,12 +287,14 @@ An entry that is not marked open may still end with a part that remains.
 | [module-froze-at-the-cdn](module-froze-at-the-cdn.md) | The module froze once a stock player had opened its session |  |
 | [module-froze-in-old-video](module-froze-in-old-video.md) | The module froze after a pause in the oldest video |  |
 | [module-misread-playlists](module-misread-playlists.md) | The player module froze on a lower rendition, and skipped when it was far behind |  |
+| [module-missed-tracks-that-began-later](module-missed-tracks-that-began-later.md) | The player module missed subtitles that began later, and sound if the count of tracks stayed the same |  |
 | [module-played-no-sound](module-played-no-sound.md) | The player module played every `ingest` match with no sound |  |
 | [module-rewound-without-sound](module-rewound-without-sound.md) | The player module had no sound after joining while the encoder had none |  |
 | [module-stopped-at-a-gap](module-stopped-at-a-gap.md) | The module stopped for good at a gap in the archive |  |
 | [moment-ignored-its-sponsors-countries](moment-ignored-its-sponsors-countries.md) | A moment showed a sponsor outside its countries |  |
 | [monitor-refused-reads](monitor-refused-reads.md) | The monitor's token was refused for some of the operator's reads |  |
 | [moved-or-touching-cues](moved-or-touching-cues.md) | A moved cue gave two breaks, and a touching one gave none |  |
+| [movers-were-counted-nowhere](movers-were-counted-nowhere.md) | Viewers who had moved were counted nowhere for some seconds |  |
 | [moving-viewer-flooded-the-ad-server](moving-viewer-flooded-the-ad-server.md) | A viewer who kept changing edge made the ad server be asked each time |  |
 | [mpv-freezes-at-a-change-of-commentary](mpv-freezes-at-a-change-of-commentary.md) | mpv in live DASH freezes for about 10 s when its viewer changes the commentary | Open |
 | [native-players-used-other-sites](native-players-used-other-sites.md) | VLC and mpv depended on sites that were not theirs |  |
@@ -293,6 +306,7 @@ An entry that is not marked open may still end with a part that remains.
 | [new-commentary-began-at-the-live-edge](new-commentary-began-at-the-live-edge.md) | A viewer who was behind live, and chose a language not yet heard, was frozen |  |
 | [new-commentary-skipped-a-segment](new-commentary-skipped-a-segment.md) | A change of language after a pause of five minutes skipped a segment |  |
 | [new-commits-hid-a-rollback](new-commits-hid-a-rollback.md) | An edge's new commits hid its rollback | Partly open |
+| [new-edge-gave-a-shared-session-a-free-segment](new-edge-gave-a-shared-session-a-free-segment.md) | Each edge that came to a shared session gave it a free segment |  |
 | [new-edges-served-nobody](new-edges-served-nobody.md) | Edges that were added while one site of three was lost served nobody |  |
 | [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new init in an HLS source made ingest publish garbage |  |
 | [new-origin-healthy-without-its-segments](new-origin-healthy-without-its-segments.md) | A new origin was healthy without its segments |  |
@@ -310,13 +324,16 @@ An entry that is not marked open may still end with a part that remains.
 | [odd-segment-cuts-or-repeats-an-ad](odd-segment-cuts-or-repeats-an-ad.md) | Open: a segment of another length cuts or repeats a part of an ad | Partly open |
 | [official-taken-for-a-player](official-taken-for-a-player.md) | A referee with a numeric id was taken for the player with that number |  |
 | [old-edge-served-in-the-clear](old-edge-served-in-the-clear.md) | An edge of 0.5.0 served a protected match in the clear |  |
-| [old-edges-word-overlays-otherwise](old-edges-word-overlays-otherwise.md) | Open: during an upgrade, an edge of 0.5.0 words a retracted goal otherwise |  |
+| [old-edges-word-overlays-otherwise](old-edges-word-overlays-otherwise.md) | During an upgrade, an edge of 0.5.0 makes other overlays |  |
+| [old-full-list-shut-members-out-again](old-full-list-shut-members-out-again.md) | Restoring a backup of 0.5.0 shut out members who had been let back in | Partly open |
+| [old-hosts-spoke-for-moved-edges](old-hosts-spoke-for-moved-edges.md) | The old hosts of moved edges spoke for the real ones | Partly open |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [old-origin-stored-changes](old-origin-stored-changes.md) | An origin of an earlier release could change matches after the upgrade |  |
 | [old-pause-excused-a-held-up-segment](old-pause-excused-a-held-up-segment.md) | After one earlier pause, a held-up segment was not withdrawn |  |
 | [old-promise-blocked-a-later-start](old-promise-blocked-a-later-start.md) | The promise of a finished `follow-survivor` kept etcd from starting later | Partly open |
 | [old-return-ended-the-next-break](old-return-ended-the-next-break.md) | The return of an earlier break ended the next |  |
 | [old-revocations-tie-in-a-restore](old-revocations-tie-in-a-restore.md) | Restoring a backup of 0.4.0 undid that release's later revocations |  |
+| [old-segments-overran-a-dear-burst](old-segments-overran-a-dear-burst.md) | Players who were far behind went first in the first dear bursts after cheap ones |  |
 | [old-segments-overran-a-full-period](old-segments-overran-a-full-period.md) | Players who were half a minute behind went ahead of live viewers on a full link |  |
 | [old-sound-starved-behind-pictures](old-sound-starved-behind-pictures.md) | Old sound starved behind its viewer's later pictures |  |
 | [old-video-held-up-live-video](old-video-held-up-live-video.md) | Old video held up live video |  |
@@ -331,6 +348,7 @@ An entry that is not marked open may still end with a part that remains.
 | [one-new-disk-forgot-every-member](one-new-disk-forgot-every-member.md) | A restore with one new disk forgot every member |  |
 | [one-of-two-replicas-lost-its-delivery-mark](one-of-two-replicas-lost-its-delivery-mark.md) | With two edges, `delivered` was short and did not say so |  |
 | [one-player-looked-shared](one-player-looked-shared.md) | One player was taken for several screens |  |
+| [one-revoke-spoiled-the-operators-list](one-revoke-spoiled-the-operators-list.md) | One `revoke` spoiled the operator's list for good |  |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
 | [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site held back joins at sites that had room |  |
 | [one-stalled-host-stopped-every-join](one-stalled-host-stopped-every-join.md) | One stalled host made every edge refuse joins |  |
@@ -344,6 +362,7 @@ An entry that is not marked open may still end with a part that remains.
 | [outage-made-playlists-look-dear](outage-made-playlists-look-dear.md) | An encoder's outage made edges with idle links refuse joins |  |
 | [outage-moved-ads-over-play](outage-moved-ads-over-play.md) | After a source's outage, ads covered the match |  |
 | [outdated-handover](outdated-handover.md) | A handover that was planned for two sites made a whole shard short after the third was back |  |
+| [overtaking-request-lost-its-event](overtaking-request-lost-its-event.md) | A request that overtook two others lost its event |  |
 | [own-lines-taken-for-a-full-link](own-lines-taken-for-a-full-link.md) | Viewers' own lines were taken for a full link, which refused joins and made others late |  |
 | [own-tracks-taken-for-a-backup](own-tracks-taken-for-a-backup.md) | An encoder's own tracks were dropped for arriving over 1.5 s after its first |  |
 | [paging-never-ended-in-mid-upgrade](paging-never-ended-in-mid-upgrade.md) | In an upgrade from 0.5.0, `report` never ended |  |
@@ -355,6 +374,7 @@ An entry that is not marked open may still end with a part that remains.
 | [pause-outlasted-metadata](pause-outlasted-metadata.md) | After a pause of 200 segments the module counted nothing more |  |
 | [plain-with-time-to-spare](plain-with-time-to-spare.md) | Edges sent plain overlays with time to spare |  |
 | [players-dialled-without-need](players-dialled-without-need.md) | A lost site made Touchline's own players dial without need |  |
+| [players-of-parts-missed-subtitles](players-of-parts-missed-subtitles.md) | Stock players of a match in parts missed subtitles, or showed only their ends | Open |
 | [polled-input-dated-late](polled-input-dated-late.md) | From a live HLS source, `touchline ingest` showed goals up to 4.4 s before their picture |  |
 | [power-loss-and-an-absent-origin](power-loss-and-an-absent-origin.md) | After a power loss, one origin machine that stays away stops all publishing | Open |
 | [power-loss-during-remove](power-loss-during-remove.md) | A power loss during `remove` left etcd's members waiting for each other |  |
@@ -404,7 +424,8 @@ An entry that is not marked open may still end with a part that remains.
 | [repeated-subtitle-shown-twice](repeated-subtitle-shown-twice.md) | A repeated upload of subtitles was shown twice |  |
 | [replaced-creative-was-not-shown](replaced-creative-was-not-shown.md) | A replaced creative was not shown to those for whom it had been chosen |  |
 | [replaced-logo-was-pruned](replaced-logo-was-pruned.md) | A replaced logo was deleted while kept segments still showed it |  |
-| [replaced-supplier-stays-silent](replaced-supplier-stays-silent.md) | Open: a supplier that has been replaced stays listed as silent |  |
+| [replaced-supplier-stays-silent](replaced-supplier-stays-silent.md) | A supplier that had been replaced stayed listed as silent |  |
+| [replacing-join-passed-a-cap](replacing-join-passed-a-cap.md) | A join that replaced a session passed a sponsor's cap |  |
 | [replacing-session-earned-nothing-by-rewinding](replacing-session-earned-nothing-by-rewinding.md) | A session that replaced another earned nothing by rewinding | Partly open |
 | [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt | Partly open |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
@@ -427,11 +448,13 @@ An entry that is not marked open may still end with a part that remains.
 | [restart-trusted-its-first-look](restart-trusted-its-first-look.md) | A rolling restart acted on what it had seen at its start |  |
 | [restart-undid-a-drain](restart-undid-a-drain.md) | `restart` put back a machine that an operator had just drained |  |
 | [restarted-edge-blamed-its-links](restarted-edge-blamed-its-links.md) | An edge that started during a pause was unhealthy until the next segment |  |
+| [restarted-edge-showed-the-match-for-an-ad](restarted-edge-showed-the-match-for-an-ad.md) | An edge that had just restarted showed the match in place of an ad |  |
 | [restarted-rtp-sender-was-ignored](restarted-rtp-sender-was-ignored.md) | `ingest` ignored an RTP encoder that had restarted |  |
 | [restarting-backup-evicts-the-live-encoder](restarting-backup-evicts-the-live-encoder.md) | A backup that kept restarting cost the live encoder a segment, and then its languages |  |
+| [restarts-raised-a-false-rollback](restarts-raised-a-false-rollback.md) | Plain restarts raised a false rollback |  |
 | [restore-brought-profiles-back](restore-brought-profiles-back.md) | A restore brought back an erased member's profiles |  |
 | [restore-deleted-video-from-the-bucket](restore-deleted-video-from-the-bucket.md) | A restore deleted video from the bucket |  |
-| [restore-dropped-revocations-of-a-full-list](restore-dropped-revocations-of-a-full-list.md) | Once the list of revocations had been full, a restore undid later ones |  |
+| [restore-dropped-revocations-of-a-full-list](restore-dropped-revocations-of-a-full-list.md) | Once the list of revocations had been full, a restore undid later ones | Partly open |
 | [restore-failed-on-a-joined-host](restore-failed-on-a-joined-host.md) | The manual's `restore` failed on a host that joined by token |  |
 | [restore-kept-the-originals-addresses](restore-kept-the-originals-addresses.md) | A drill on former hosts reached into the running cluster | Partly open |
 | [restore-let-retired-keys-back-in](restore-let-retired-keys-back-in.md) | A restore let retired keys back in | Partly open |
@@ -440,7 +463,7 @@ An entry that is not marked open may still end with a part that remains.
 | [restore-undoes-a-revocation](restore-undoes-a-revocation.md) | A restore undid later revocations and erasures |  |
 | [restore-waited-for-an-absent-origin](restore-waited-for-an-absent-origin.md) | A restored cluster did not start while one origin host was down |  |
 | [restore-with-an-archive-disk](restore-with-an-archive-disk.md) | With the archive on its own disk, a restore left no origin that could start |  |
-| [restore-with-no-list](restore-with-no-list.md) | Open: a restore undoes the changes of revocations that no list has | Partly open |
+| [restore-with-no-list](restore-with-no-list.md) | A restore with no list let revoked members in |  |
 | [restored-copy-deleted-the-originals-video](restored-copy-deleted-the-originals-video.md) | A restored copy deleted the running cluster's video |  |
 | [restored-erasure-covered-new-sessions](restored-erasure-covered-new-sessions.md) | After a restore, an erased member's new sessions named nobody |  |
 | [restored-member-refused-before-the-map](restored-member-refused-before-the-map.md) | A member who had been let back in got 403 just after a restore |  |
@@ -452,8 +475,11 @@ An entry that is not marked open may still end with a part that remains.
 | [resumed-replay-shows-next-goal-at-once](resumed-replay-shows-next-goal-at-once.md) | `touchline feed`, run again after Ctrl-C, showed the next goal at once |  |
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
 | [retracted-kick-hid-the-clock](retracted-kick-hid-the-clock.md) | A retracted shoot-out kick took the clock off air |  |
+| [retried-requests-were-not-sent-to-the-cdn](retried-requests-were-not-sent-to-the-cdn.md) | Viewers who had been told to ask again were not sent to the CDN |  |
 | [returned-edge-gave-away-the-reserve](returned-edge-gave-away-the-reserve.md) | A rolling restart used up the room for a lost site |  |
 | [returned-edge-took-a-shared-link-for-empty](returned-edge-took-a-shared-link-for-empty.md) | An edge that came back took a full shared link for an empty one |  |
+| [returned-edge-was-taken-for-silent](returned-edge-was-taken-for-silent.md) | An edge that had come back was taken for silent by the first who needed it |  |
+| [returning-twin-held-up-the-live-one](returning-twin-held-up-the-live-one.md) | A twin that came back held up the live encoder's video | Partly open |
 | [returning-viewers-made-others-late](returning-viewers-made-others-late.md) | Viewers who came back from a pause made those who had stayed late | Partly open |
 | [reused-key-id-gave-the-wrong-init](reused-key-id-gave-the-wrong-init.md) | A key id that came round again made earlier segments undecodable |  |
 | [revoke-ended-nothing](revoke-ended-nothing.md) | `revoke --session` said "ended" and ended nothing |  |
@@ -464,7 +490,8 @@ An entry that is not marked open may still end with a part that remains.
 | [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
 | [rewatching-abroad-moved-impressions](rewatching-abroad-moved-impressions.md) | Watching again from another country moved confirmed impressions |  |
 | [rewinders-sent-live-viewers-to-the-cdn](rewinders-sent-live-viewers-to-the-cdn.md) | Viewers who went back cost live viewers their overlays |  |
-| [rewound-ads-earned-again-in-a-mixed-cluster](rewound-ads-earned-again-in-a-mixed-cluster.md) | Open: during an upgrade, a viewer who went back got another ad, which earned |  |
+| [rewound-ads-earned-again-in-a-mixed-cluster](rewound-ads-earned-again-in-a-mixed-cluster.md) | During an upgrade, a viewer who went back got another ad, which earned |  |
+| [rollback-to-before-the-upgrade](rollback-to-before-the-upgrade.md) | A rollback to disks from before the upgrade is not reported |  |
 | [rolled-back-disks-looked-intact](rolled-back-disks-looked-intact.md) | A rollback of most of a shard's disks went unnoticed | Partly open |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice |  |
@@ -477,19 +504,23 @@ An entry that is not marked open may still end with a part that remains.
 | [screens-behind-a-copied-segment](screens-behind-a-copied-segment.md) | Screens that played apart, or behind a segment that they had copied, were not held |  |
 | [screens-hold-lapsed-after-restarts](screens-hold-lapsed-after-restarts.md) | A shared session's hold lapsed when its replicas restarted in turn |  |
 | [seal-ahead-of-its-events](seal-ahead-of-its-events.md) | An origin that had missed a backlog of events crashed at the next segment |  |
+| [seats-changed-hands-in-a-squeeze](seats-changed-hands-in-a-squeeze.md) | Seats made more video late in a squeeze than 0.6.0 did |  |
 | [second-cue-outlived-the-return](second-cue-outlived-the-return.md) | A second cue kept ads on after the source's return |  |
 | [second-fallback-was-the-lost-neighbour](second-fallback-was-the-lost-neighbour.md) | A stock player's second fallback was the other lost site |  |
-| [second-hedge-came-past-the-deadline](second-hedge-came-past-the-deadline.md) | With its site and first fallback silent, the player module could get a segment over 2 s late | Partly open |
+| [second-hedge-came-past-the-deadline](second-hedge-came-past-the-deadline.md) | With its site and first fallback silent, the player module could get a segment over 2 s late |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
 | [second-restore-forgot-every-member](second-restore-forgot-every-member.md) | After one restore with no list, every later restore forgot every member |  |
 | [second-restore-wrote-nothing](second-restore-wrote-nothing.md) | A second restore said "Restored", and wrote nothing |  |
+| [second-upgrade-raised-a-false-rollback](second-upgrade-raised-a-false-rollback.md) | A second try at an upgrade raised a false rollback | Partly open |
 | [second-yellow-stayed-on-air](second-yellow-stayed-on-air.md) | "Second yellow card" stayed on air after the first card was taken back |  |
 | [seek-changed-other-things](seek-changed-other-things.md) | A seek undid the viewer's subtitles, pause and speed |  |
 | [session-read-past-the-bill](session-read-past-the-bill.md) | A node with no totals yet gave a session's live runs, though the match had a bill |  |
+| [shaka-changed-commentary-at-a-failover](shaka-changed-commentary-at-a-failover.md) | Shaka changed commentary when its site died |  |
 | [shaka-froze-in-a-new-period](shaka-froze-in-a-new-period.md) | Shaka's picture froze a few segments into a new DASH period |  |
 | [shaka-jumped-in-an-ad-break](shaka-jumped-in-an-ad-break.md) | Shaka jumped in parts, in an ad break whose site was killed | Open |
 | [shaka-kept-returning-to-a-lost-site](shaka-kept-returning-to-a-lost-site.md) | In low latency, Shaka dropped half of its frames for as long as its site was down | Partly open |
 | [shaka-lost-its-first-seek](shaka-lost-its-first-seek.md) | Shaka stopped after 12 s when it was opened at the very start of a match | Partly open |
+| [shaka-never-started-in-a-short-playlist](shaka-never-started-in-a-short-playlist.md) | Shaka never started in a short playlist of parts |  |
 | [shaka-skipped-past-its-start](shaka-skipped-past-its-start.md) | Shaka skipped the first 5 s of `master.m3u8?start=N` |  |
 | [shard-ahead-of-the-map](shard-ahead-of-the-map.md) | A shard's term stayed ahead of the map's, so it could never move again |  |
 | [shares-assumed-equal-links](shares-assumed-equal-links.md) | The room for a lost site assumed that all links were alike | Partly open |
@@ -536,7 +567,7 @@ An entry that is not marked open may still end with a part that remains.
 | [stale-read-kept-an-origin-out](stale-read-kept-an-origin-out.md) | One stale read from etcd would keep an origin out, or be believed | Partly open |
 | [stall-closed-a-segment-short](stall-closed-a-segment-short.md) | A stall of 1.7 s lost the rest of a segment in parts |  |
 | [stall-ended-the-television](stall-ended-the-television.md) | While video stalled, a phone that reloaded ended a television that was waiting |  |
-| [stalls-blinded-a-late-witness](stalls-blinded-a-late-witness.md) | A dozen stalls of etcd hid a loss from a late witness | Partly open |
+| [stalls-blinded-a-late-witness](stalls-blinded-a-late-witness.md) | A dozen stalls of etcd hid a loss from a late witness |  |
 | [standby-kept-its-vote-for-a-second](standby-kept-its-vote-for-a-second.md) | Going from five origins to four left a region half of the votes for a second |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [status-was-slow-in-trouble](status-was-slow-in-trouble.md) | `touchline status` was slow just when something was wrong |  |
@@ -544,7 +575,7 @@ An entry that is not marked open may still end with a part that remains.
 | [stepping-back-looked-shared](stepping-back-looked-shared.md) | A viewer who stepped back was named as a sharer |  |
 | [still-picture-freed-the-link](still-picture-freed-the-link.md) | Joins during a still picture overfilled the link |  |
 | [stock-players-ads-were-in-no-figure](stock-players-ads-were-in-no-figure.md) | Ads that stock players got were in no figure |  |
-| [stock-players-shunned-their-first-site](stock-players-shunned-their-first-site.md) | Stock players were never sent back to their first site | Partly open |
+| [stock-players-shunned-their-first-site](stock-players-shunned-their-first-site.md) | Stock players were never sent back to their first site |  |
 | [stock-players-who-were-behind-went-first](stock-players-who-were-behind-went-first.md) | Stock players that were behind made live viewers late |  |
 | [stolen-time](stolen-time.md) | A hypervisor's delays were taken for a full link |  |
 | [streamed-ad-was-not-named](streamed-ad-was-not-named.md) | A streamed ad was not named to the app |  |
@@ -586,10 +617,12 @@ An entry that is not marked open may still end with a part that remains.
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
 | [twins-picture-came-with-its-silence](twins-picture-came-with-its-silence.md) | A twin's picture came with its silence, although the other had the sound | Partly open |
 | [twins-stalled-between-regions](twins-stalled-between-regions.md) | Losing an encoder with its region stalled viewers |  |
+| [twins-took-over-late-between-regions](twins-took-over-late-between-regions.md) | With origins 150 ms apart, a twin took over too late when a region was lost | Open |
 | [two-clocks-closed-a-match](two-clocks-closed-a-match.md) | Two wrong clocks made a bill final, and later receipts were confirmed and never counted |  |
 | [two-functions-of-one-name](two-functions-of-one-name.md) | Two functions of one name counted a backlog |  |
 | [two-matches-shared-a-folder](two-matches-shared-a-folder.md) | After a restore, two matches shared a folder in the bucket |  |
 | [two-restarts-or-restores](two-restarts-or-restores.md) | Two `restart`s stopped two origins, and two `restore`s lost files |  |
+| [two-trials-spoiled-the-operators-list](two-trials-spoiled-the-operators-list.md) | Trying two backups spoiled the operator's list |  |
 | [two-voters-after-a-failed-promotion](two-voters-after-a-failed-promotion.md) | A failed promotion left etcd with two voters |  |
 | [two-wipes-in-a-row](two-wipes-in-a-row.md) | Two origins that are wiped in a row can take pages of the archive with them | Open |
 | [unchanged-write-lost-to-an-older-one](unchanged-write-lost-to-an-older-one.md) | A confirmed write that changed nothing was undone by an older, abandoned one |  |
@@ -600,6 +633,7 @@ An entry that is not marked open may still end with a part that remains.
 | [unknown-preferences-wait-for-plain](unknown-preferences-wait-for-plain.md) | After a loss of disks, earlier viewers waited 2 s for their first plain segment |  |
 | [unread-answers-pinned-gigabytes](unread-answers-pinned-gigabytes.md) | One session that read nothing took gigabytes of an edge's memory |  |
 | [unread-old-video-held-up-rewinders](unread-old-video-held-up-rewinders.md) | A few sessions that read nothing held up an edge's other rewinders |  |
+| [unsent-segments-counted-as-had](unsent-segments-counted-as-had.md) | Segments that were never sent counted as had |  |
 | [unstated-delay-showed-goals-early](unstated-delay-showed-goals-early.md) | Goals came before their picture unless the operator had stated a delay |  |
 | [unusable-bucket-key-was-silent](unusable-bucket-key-was-silent.md) | An unusable key lost a replay while the status was green |  |
 | [unused-session-cost-its-successor-receipts](unused-session-cost-its-successor-receipts.md) | A session that had acknowledged little or nothing cost its successor receipts | Partly open |
@@ -619,7 +653,7 @@ An entry that is not marked open may still end with a part that remains.
 | [viewer-invented-failovers](viewer-invented-failovers.md) | Behind the shared URL, `touchline viewer` invented failovers |  |
 | [viewer-stayed-on-plain-at-a-cut-edge](viewer-stayed-on-plain-at-a-cut-edge.md) | A viewer a little behind live stayed on plain video at a cut-off edge, and a phone's join ended it |  |
 | [viewer-stranded-after-drain](viewer-stranded-after-drain.md) | A viewer whose first edges had been drained was stranded by one restart |  |
-| [viewers-counted-twice](viewers-counted-twice.md) | The status counted a viewer who fails over twice | Partly open |
+| [viewers-counted-twice](viewers-counted-twice.md) | The status counted a viewer who fails over twice |  |
 | [viewers-sent-into-a-crowd](viewers-sent-into-a-crowd.md) | Viewers were sent to an edge whose accept queue a crowd had filled |  |
 | [vlc-stuttered-from-kick-off](vlc-stuttered-from-kick-off.md) | VLC skipped half a second every 4 s if it was opened in a match's first seconds |  |
 | [wait-for-a-lease-left-no-time-for-the-burst](wait-for-a-lease-left-no-time-for-the-burst.md) | The wait for a lease left no time for the burst |  |

@@ -1,5 +1,6 @@
 #include "sessions/storage/ledger_stamp.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "io/loop.h"
@@ -78,6 +79,18 @@ TEST(LedgerStamp, ADiskThatTheLastReleaseHasUsedSinceRaisesNoAlarmAtASecondStart
   media.stored[{disk_keys::opened}] = "";  // as 0.6.0 does at each start
   start([](ledger_stamp& /*origins_are_not_upgraded_yet*/) {});
   start([&](ledger_stamp& stamp) { EXPECT_FALSE(stamp.compare(witnessed, world[0].wall_ms())); });
+}
+
+/// It looks like the disk of an edge that has run 0.6.0 again, as in the test above.
+TEST(LedgerStamp, KnownIssueARollbackToADiskFromBeforeTheUpgradeIsNoticed) {
+  testing::fake_world world(1);
+  testing::disk_media media;
+  media.stored[{disk_keys::opened}] = "";
+  testing::fake_disk disk(world, 0, media);
+  partition_store partitions(world[0], disk, {}, [] {}, [] {});
+  world.run_for(1000);
+  const bool noticed = partitions.stamp().compare(1'000'000, world[0].wall_ms());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "");
 }
 
 TEST(WriteAheadLog, StoresTheLastValueOfARowWhicheverWayEachWasGiven) {
