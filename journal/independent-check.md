@@ -953,3 +953,21 @@ A model that had written none of these changes read them, measured what each let
 | 6f8d0289, `a_short_skip…` ignores the answers for an ad's second and third segments | No. A skip should earn nothing. The change gave that up for [requests that overtake others](bugs/overtaking-request-lost-its-event.md). | No. It hid that a skip of one or two segments now earns the first quartile. For a viewer who roams, any one receipt passed, as before. | It names every segment that earns, in all six cases. Its old demand is an expected failure for those two skips. |
 | The tester's script that restores one backup twice gives `--no-revocations` | Yes. Without a list, the manual now asks for that option before anybody can join. | Yes, but both took any failure of the restore, the request or the totals for a pass. | It wants 401 for the old URL and receipt, readable totals, and video for a new session. A refused restore must name `--attempt`. |
 | The tester's script for a drill on former hosts gives `--no-revocations` | Yes, likewise. | Yes, but both would have passed a drill that never became healthy. | Both clusters must be healthy, and `add` and `status` must exit with 0. |
+
+### Tests that were changed with the fixes to revocations, goals, twins and stock players
+
+A model that had written none of these changes read them. It ran only the tests of goals and caps, and tightened only the first row.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 0fb10188 replaces two expected failures on small goals | No. The goal of 1,500 is now met in all 1,000 seeded matches. | **It was not.** That sweep was deleted, and it shows what the fix cost: up to 1,539, where 1,530 is allowed and 1,528 was the most. It is back, with the goal as a plain check and the excess as an expected failure. The new plain test of 20,000 also lets a goal be 2% short. |
+| A cap's test expects 11 segments, where it had 10 | No, but the count now begins at another segment. | Yes. The figure is still exact, and under the cap of 12. |
+| ccf1fb06 rewrites `later_erasures`, and restores on empty disks give `--no-revocations`, as does the tester's script for a spoilt list | Yes. A drill's list passed for whole, and the manual now asks for that option. | Yes. The old stories are cases of the new tests, and real processes show the refusal without the option. One expected failure in `revocations_test.cpp` went too, so none shows that a waiver, or a list that lacks changes made over HTTP, undoes revocations. The manual says both. |
+| ccf1fb06, `share_bucket` is told whether the copy replaces the original | No. Its interface changed. | **Weaker.** It no longer decides by whose old data a host has. `test_restores.py` gained the case of empty disks, but only a tester's script has another node's disk. |
+| b768b00f, `LateHistory.*` and `late_edge.*` replace three tests of forgotten starts | No, but no start is forgotten now. | Nearly. The excerpts are written by hand, and the loss on real processes is an edited witness file, 32 starts behind. The old test had 500 outages. |
+| 2e6a4842, the simulated `ingest` sends a file's age, and asks origins in another order | Yes. The real client asks its preferred origin, and then the others as they are listed. | Yes, with the same limits and seeds. It assumes that an encoder lists its own region's origin first, and no other order is simulated. |
+| 7d0b020e, the newcomer after one who overflowed, and a held reload | No. | Stricter than before. It still lets one newcomer fit in between, which the test of 0.6.0 did not. |
+| The gaps in sound in `stock_faults` and `listings`, the second lost site, and the expected failures on shoot-outs, suppliers and etcd's keys | No. | Yes. The first three keep their assertions, and the others became plain tests. Four new expected failures of stock players can skip, so a pass does not prove that they ran. |
+| The tester's script for listed URLs that change has a CDN that caches | Yes. Playlists no longer list the CDN, and its mock filled the link with probes. | Yes. The player must reach the CDN, and the two playlists must share a segment. With relative URLs it can hardly fail any more. |
+| Two testers' scripts for lost segments delete three pages from the disks | Yes. A bucket's outage no longer loses video. | Yes for the players, and stricter for DASH, where dash.js and Shaka must play past the gap. Neither has an outage of the bucket now. |
+| A tester's checker excuses refused totals until 1.5 s after the first match is created | It asked for more than the 30 s that are promised. | **Weaker,** by that window. Totals that are given in it are still judged. An earlier edit also lets a manifest of a match without `rewind_s` stop at 119 segments. |

@@ -39,4 +39,4 @@ No offer earns twice, so whatever the totals hold beyond the offers that they co
 
 An earlier attempt took off what came early at all times. The worst of 1,000 other matches then missed its goal by 7.3%, and it was undone.
 
-**Tests.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`, `a_goal_that_is_due_within_a_minute_comes_within_two_percent…`, and the expected failure after it.
+**Tests.** `packages.a_small_goal_that_is_due_within_three_turns_is_met_at_its_time`, `a_goal_that_is_due_within_a_minute_comes_within_two_percent…`, and the expected failure after each.

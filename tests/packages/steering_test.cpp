@@ -436,6 +436,13 @@ TEST(packages, a_small_goal_that_is_due_within_three_turns_is_met_at_its_time) {
   EXPECT_LE(most, 1530);
 }
 
+TEST(packages, known_issue_such_a_goal_is_now_and_then_passed_by_over_two_percent) {
+  const std::pair<double, double> range = range_of_a_small_goal(1000);
+  EXPECT_GE(range.first, 1500);
+  EXPECT_LE(range.second, 1545);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(range.second, 1530), "");
+}
+
 TEST(packages, a_goal_that_is_due_within_a_minute_comes_within_two_percent_however_promptly_receipts_come) {
   for (const segment_number receipts_after : {0, 1, 2, 3}) {
     sold_match match(R"({"goals_by_s":40,"sponsors":[{"sponsor":"zest","goal":20000},{"sponsor":"house"}]})");
