@@ -135,7 +135,7 @@ An entry that is not marked open may still end with a part that remains.
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
 | [erased-session-has-the-first-language](erased-session-has-the-first-language.md) | An erased session was reported under the wrong language |  |
 | [erasure-missed-a-new-session](erasure-missed-a-new-session.md) | An erasure missed a session that had just begun |  |
-| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made | Open |
+| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made | Partly open |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
 | [escaped-macro-was-not-filled-in](escaped-macro-was-not-filled-in.md) | A beacon's macro was not filled in if its brackets were escaped |  |
 | [etcd-member-ran-through-a-restore](etcd-member-ran-through-a-restore.md) | An etcd member that ran through a restore did not join the restored etcd |  |
@@ -491,7 +491,7 @@ An entry that is not marked open may still end with a part that remains.
 | [rewatching-abroad-moved-impressions](rewatching-abroad-moved-impressions.md) | Watching again from another country moved confirmed impressions |  |
 | [rewinders-sent-live-viewers-to-the-cdn](rewinders-sent-live-viewers-to-the-cdn.md) | Viewers who went back cost live viewers their overlays |  |
 | [rewound-ads-earned-again-in-a-mixed-cluster](rewound-ads-earned-again-in-a-mixed-cluster.md) | During an upgrade, a viewer who went back got another ad, which earned |  |
-| [rollback-to-before-the-upgrade](rollback-to-before-the-upgrade.md) | A rollback to disks from before the upgrade is not reported |  |
+| [rollback-to-before-the-upgrade](rollback-to-before-the-upgrade.md) | A rollback to disks from before the upgrade is not reported | Open |
 | [rolled-back-disks-looked-intact](rolled-back-disks-looked-intact.md) | A rollback of most of a shard's disks went unnoticed | Partly open |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice |  |

@@ -195,7 +195,9 @@ def main() -> None:
         for node in rig.cluster.nodes:
             shutil.rmtree(node.data_dir, ignore_errors=True)
         restore = f"restore --settings={options.folder}/cluster/touchline.toml {options.folder}/backup"
-        subprocess.run([options.program, *restore.split(), "--host=127.0.0.1", "--no-revocations"], check=True)
+        subprocess.run(
+            [options.program, *restore.split(), "--host=127.0.0.1", "--no-revocations"], check=True
+        )
         with _rig(options) as match.rig:
             _check_bill(match, viewers, ads)
             _watch_again(match, ended.json()["segments"])
