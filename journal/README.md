@@ -189,6 +189,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [limits-and-their-reasons](limits-and-their-reasons.md) | Limits that are not listed as bugs, and why | |
 | [fault-runs](fault-runs.md) | Every rehearsal with faults, failures included | |
 | [scenarios-beside-0.6.0](scenarios-beside-0.6.0.md) | The shipped scenarios beside 0.6.0 | |
+| [attempts-at-loosened-tests](attempts-at-loosened-tests.md) | Attempts to meet the old limits of tests that had been eased | |
 | [independent-check](independent-check.md) | Every run of the check that shares no code with the product | |
 | [ledger-simulation](ledger-simulation.md) | Simulating the session store | |
 | [upload-to-viewer](upload-to-viewer.md) | One simulation from an upload to a viewer, and the seal's invariants | |

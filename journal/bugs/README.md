@@ -135,7 +135,7 @@ An entry that is not marked open may still end with a part that remains.
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
 | [erased-session-has-the-first-language](erased-session-has-the-first-language.md) | An erased session was reported under the wrong language |  |
 | [erasure-missed-a-new-session](erasure-missed-a-new-session.md) | An erasure missed a session that had just begun |  |
-| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made | Partly open |
+| [erasures-of-earlier-releases](erasures-of-earlier-releases.md) | Open: a restore undoes an erasure that an earlier release made | Open |
 | [erasures-stop-backups](erasures-stop-backups.md) | Erasures made a slow backup fail |  |
 | [escaped-macro-was-not-filled-in](escaped-macro-was-not-filled-in.md) | A beacon's macro was not filled in if its brackets were escaped |  |
 | [etcd-member-ran-through-a-restore](etcd-member-ran-through-a-restore.md) | An etcd member that ran through a restore did not join the restored etcd |  |
@@ -615,6 +615,7 @@ An entry that is not marked open may still end with a part that remains.
 | [twin-takeover-counted-as-a-break](twin-takeover-counted-as-a-break.md) | A twin's takeover counted as a discontinuity |  |
 | [twin-takeover-counted-as-a-discontinuity](twin-takeover-counted-as-a-discontinuity.md) | A twin's takeover counts in a match's gauge of discontinuities |  |
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
+| [twins-lost-frames-after-a-shared-outage](twins-lost-frames-after-a-shared-outage.md) | Twins in parts lost frames after an outage that both shared |  |
 | [twins-picture-came-with-its-silence](twins-picture-came-with-its-silence.md) | A twin's picture came with its silence, although the other had the sound | Partly open |
 | [twins-stalled-between-regions](twins-stalled-between-regions.md) | Losing an encoder with its region stalled viewers |  |
 | [twins-took-over-late-between-regions](twins-took-over-late-between-regions.md) | With origins 150 ms apart, a twin took over too late when a region was lost | Open |

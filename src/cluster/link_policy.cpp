@@ -22,6 +22,10 @@ bool is_former_address(const map_view& view, node_id peer, std::uint64_t address
          !matches(view.node(peer).peer_address());
 }
 
+bool may_be_old_host(const map_view& view, std::uint64_t own_address, node_id peer, std::uint64_t address) {
+  return is_former_address(view, peer, address) && !is_former_address(view, view.self(), own_address);
+}
+
 bool may_send(const map_view& view, node_id peer, rpc::channel on) {
   const bool from_origin = view.knows(peer) && view.node(peer).role() == origin;
   switch (on) {

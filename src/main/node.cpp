@@ -56,7 +56,7 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
   };
   options.own_address =
       rpc::address_hash(settings.roster.nodes(static_cast<int>(settings.self)).peer_address());
-  options.has_left = std::bind_front(&cluster::is_former_address, std::cref(view));
+  options.has_left = std::bind_front(&cluster::may_be_old_host, std::cref(view), options.own_address);
   if (settings.emulate_distance) {
     options.delay_ms_to = [&view](node_id peer) { return view.knows(peer) ? one_way_ms(view, peer) : 0; };
   }

@@ -518,6 +518,21 @@ TEST_P(TwinsInParts, LoseNothingWhenTheLiveOnesSegmentClosesShortAndItGoesOn) {
   EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
 }
 
+TEST_F(TwinsInParts, LoseNothingWhenBothAreCutOffAndTheLiveOneIsBackFirst) {
+  start('K', 0);
+  play_until_live_has_sent(37);
+  for (live_encoder* each : {live, twin}) {
+    each->paused = true;
+    each->uploads.clear();
+  }
+  rig.play(5000);
+  live->paused = false;
+  rig.play(900);
+  twin->paused = false;
+  play_until_twin_has_sent(62);
+  EXPECT_EQ(shown(), all_before(std::max(70, static_cast<int>(shown().size()))));
+}
+
 void TwinsInParts::stall_and_fill_at_random(char twins_stream) {
   std::mt19937 random(GetParam());
   live = &add('K', "a/", 0);

@@ -310,7 +310,11 @@ std::optional<lent_sound> borrow_sound(const encoder_state& state, const encoder
 
 bool twin_may_fill_hole(const encoder_state& state, const encoder_run& run, const staged_segment& after_hole,
                         millis now_ms) {
-  return any_twin(state, run, now_ms, [&](const encoder_run& twin, millis offset) {
+  // What cut this encoder off may have cut off a twin that was heard until then, and will be back in a
+  // moment.
+  const bool has_just_returned = now_ms - after_hole.arrived_ms() <= period_ms(run) + state.distance_ms();
+  const millis heard_by_ms = has_just_returned ? run.sealed().arrived_ms() : now_ms;
+  return any_twin(state, run, heard_by_ms, [&](const encoder_run& twin, millis offset) {
     const millis hole_ms = run.sealed().end_ms() - offset;
     if (newest_span(twin).end_ms() <= hole_ms + rounding_ms) {
       return !twin.ended();
