@@ -52,6 +52,7 @@ An entry that is not marked open may still end with a part that remains.
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
 | [busy-host-lost-receipts-in-parts](busy-host-lost-receipts-in-parts.md) | On a busy host, a player of parts lost 2 of 29 receipts |  |
 | [busy-loop-looked-like-a-taken-processor](busy-loop-looked-like-a-taken-processor.md) | A busy event loop looked like a processor that had been taken away |  |
+| [catching-up-was-taken-for-a-loop](catching-up-was-taken-for-a-loop.md) | A stock player that filled its buffer was taken for one in a loop of redirects |  |
 | [cdn-lifted-the-limit-for-everyone](cdn-lifted-the-limit-for-everyone.md) | With a CDN set, players that cannot use it were admitted without limit |  |
 | [cdn-tests-crowd-went-quiet](cdn-tests-crowd-went-quiet.md) | The CDN's tests counted on a crowd that had stopped watching |  |
 | [cdn-viewers-waited-for-others-video](cdn-viewers-waited-for-others-video.md) | Viewers of the CDN waited behind other viewers' backlog |  |

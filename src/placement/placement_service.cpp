@@ -104,8 +104,9 @@ class bounded_placement final : public placement_service {
       to = left.guessed ? room_for_stock_player(session.session, left.site, resource)
                         : any_room(session.session, left.site);
     }
-    // A stock player brings every part back here, and only the same request coming back is a loop.
-    if (to && failover_.may_redirect(session.session, leaving ? resource : 0)) {
+    // A stock player brings every request back here, and only the same one coming back is a loop.
+    const bool is_counted = left.guessed && !leaving;  // by `room_for_stock_player`
+    if (to && (is_counted || failover_.may_redirect(session.session, leaving ? resource : 0))) {
       log::info("redirecting a displaced viewer", {{"to", map_.node(*to).name()}});
       return to;
     }

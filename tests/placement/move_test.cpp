@@ -336,6 +336,9 @@ TEST(redirects, of_a_stock_player_take_room_once_and_then_lead_to_the_same_machi
   EXPECT_EQ(redirect(session, 2), std::nullopt);
   EXPECT_EQ(redirect(sent, 2), 1);
   EXPECT_EQ(redirect(sent, 2), std::nullopt) << "it did not get that segment there";
+  for (std::uint64_t segment = 3; segment < 10; ++segment) {
+    EXPECT_EQ(redirect(sent, segment), 1) << "a player that fills its buffer is in no loop";
+  }
 }
 
 /// Its edge has only just died, so the hint of room there is still believed.
