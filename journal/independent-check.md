@@ -971,3 +971,25 @@ A model that had written none of these changes read them. It ran only the tests 
 | The tester's script for listed URLs that change has a CDN that caches | Yes. Playlists no longer list the CDN, and its mock filled the link with probes. | Yes. The player must reach the CDN, and the two playlists must share a segment. With relative URLs it can hardly fail any more. |
 | Two testers' scripts for lost segments delete three pages from the disks | Yes. A bucket's outage no longer loses video. | Yes for the players, and stricter for DASH, where dash.js and Shaka must play past the gap. Neither has an outage of the bucket now. |
 | A tester's checker excuses refused totals until 1.5 s after the first match is created | It asked for more than the 30 s that are promised. | **Weaker,** by that window. Totals that are given in it are still judged. An earlier edit also lets a manifest of a match without `rewind_s` stop at 119 segments. |
+
+## Every suite on de12de29
+
+All twelve ran side by side on 32 cores, once each, with new seeds, partitions, wrong clocks and two random faults. Nothing was excused. `relocate` was not run. Seven passed.
+
+| Seed | Suite | Segments and parts | Impressions confirmed | Result |
+|---|---|---|---|---|
+| 10101 | `sites` | 50,917 | 46,734 | Passed |
+| 10102 | `viewers` | 42,836 | 39,240 | Passed |
+| 10103 | `origins` | 30,760 | 28,333 | Passed |
+| 10104 | `members` | 25,858 | 23,162 | Passed |
+| 10105 | `parts` | 22,596 | 14,420 | **Failed:** one `parts.closed_late`, about 2.9 s after its last part was sent. Not traced. |
+| 10106 | `ladders` | 4,851 | 2,447 | Passed |
+| 10107 | `regions`, at 80 ms | 43,879 | 40,413 | Passed |
+| 10108 | `overload` | 14,663 | 12,879 | **Failed** in the squeeze, which is [a known issue](bugs/squeeze-keeps-too-few-on-time.md): 88 were on time where 379 fit, and too many answers began late. |
+| 10109 | `quotas` | 16,555 | 14,604 | **Failed** likewise: 23 were on time where 304 fit. |
+| 10110 | `contract` | 11,811 | 6,514 | **Failed:** two `delay.video` and four `ads.tail_earns`. |
+| 10111 | `rights` | 15,725 | 7,945 | Passed |
+| 10112 | `overflow` | 6,209 | 1,548 | **Failed:** 33 `delay.video` and five `ads.tail_earns`. |
+
+The two receipts for an ad's tail that we read both went through the shared URL, after the edge had waited its 300 ms for the ad's start. So the edge presumed the start to have been shown. That fits
+[a skip during a change of edge](bugs/tail-of-an-ad-was-counted.md), but the records were not kept, so it is not traced, and it may be a further fault. The late video of those two suites is not traced either.

@@ -32,3 +32,16 @@ A second comparison had eight cores for each scenario, and seeds 11 to 13.
 
 Two differences were real faults: [the few percent in the squeezes](bugs/seats-changed-hands-in-a-squeeze.md), and [the late segments with a CDN](bugs/retried-requests-were-not-sent-to-the-cdn.md). Neither fix changes admission.
 In `own-lines`, the late are mostly stock players who allow a segment 0.8 s, on lines that need all of that.
+
+## At de12de29
+
+The seeds that had been worst were played once more, with both fixes. The VM waited 355 s for its host in all, against under 8 s above, and 0.6.0 was not played beside them.
+
+| Scenario | Seed | Late with 0.6.0 | At 1d397bd4 | At de12de29 |
+|---|---|---|---|---|
+| `squeeze` | 12 | 50,291 | 50,994 | 52,855 |
+| `squeeze-cdn` | 12 | 0 | 830 | 90 |
+| `squeeze-cdn` | 13 | 46 | 706 | 68 |
+| `full-network-cdn` | 13 | 29 | 1,538 | 17 |
+
+So most of the excess with a CDN has gone. These runs do not show that `squeeze` or `squeeze-cdn` is as good as in 0.6.0.
