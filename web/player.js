@@ -85,14 +85,20 @@ async function afterBacklog(hls, session, signal) {
 }
 
 /**
- * Resolves once the viewer has played what lies before the gap.
+ * Resolves once the viewer has played what lies before the gap. A browser may stall before a last segment that is short.
  * @param {Gap} gap
+ * @param {HTMLMediaElement} video
  * @param {import('hls.js').default} hls
  * @param {import('./session.js').Session} session
  * @param {AbortSignal} signal
  */
-async function atGap({ last }, hls, session, signal) {
-  const hasMore = () => (session.playing ?? -1) < last || (hls.mainForwardBufferInfo?.len ?? 0) > UNPLAYED_S;
+async function atGap({ last }, video, hls, session, signal) {
+  const hasStalledAtEnd = () =>
+    video.readyState < video.HAVE_FUTURE_DATA &&
+    (hls.latestLevelDetails?.edge ?? Infinity) - video.currentTime <= UNPLAYED_S;
+  const hasMore = () =>
+    ((session.playing ?? -1) < last && !hasStalledAtEnd()) ||
+    (hls.mainForwardBufferInfo?.len ?? 0) > UNPLAYED_S;
   while (last >= 0 && hasMore()) await sleep(POLL_MS, signal);
 }
 
@@ -280,7 +286,7 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
       (path, signal) =>
         read(hls, session, path, signal).catch(async (error) => {
           if (error instanceof Gap) {
-            await atGap(error, hls, session, signal);
+            await atGap(error, video, hls, session, signal);
             await seek(error.next, true); // which ends this load
             if (error instanceof NewTrack) language = undefined; // it may be in the viewer's
           }

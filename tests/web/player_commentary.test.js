@@ -63,15 +63,16 @@ test("the player module", async (t) => {
     await page.waitForFunction(() => window.video.webkitAudioDecodedByteCount > 0);
   });
 
-  await t.test("takes up subtitles that begin after it has, and misses no segment", async (t) => {
-    const subtitled = await record(cluster.dir, 60);
-    const clip = join(cluster.dir, "clip.mkv");
-    await run("ffmpeg", "-v", "error", "-i", subtitled, "-map", "0", "-sn", "-t", "6", "-c", "copy", clip);
-    assert.ok((await callOrigin(cluster, "operator", "PUT", "titled", JSON.stringify(CATALOGUE))).ok);
-    await cluster.command("ingest", "--match", "titled", "--input", clip, "--rungs", "180");
-    const page = await startPlaying(t, cluster, "titled", { ...CHOICES, language: "es" });
+  const subtitled = await record(cluster.dir, 60);
+  /** Plays a clip without subtitles, and then the match until it shows one. */
+  async function playedUntilSubtitles(t, match, clipOptions) {
+    const clip = join(cluster.dir, `${match}.mkv`);
+    await run("ffmpeg", ...`-v error -i ${subtitled} -map 0 -sn ${clipOptions} ${clip}`.split(" "));
+    assert.ok((await callOrigin(cluster, "operator", "PUT", match, JSON.stringify(CATALOGUE))).ok);
+    await cluster.command("ingest", "--match", match, "--input", clip, "--rungs", "180");
+    const page = await startPlaying(t, cluster, match, { ...CHOICES, language: "es" });
     await plays(page, 0);
-    const ingest = cluster.start("ingest", "--match", "titled", "--input", subtitled, "--rungs", "180");
+    const ingest = cluster.start("ingest", "--match", match, "--input", subtitled, "--rungs", "180");
     t.after(() => ingest.kill());
     const shown = await page.waitForFunction(
       () =>
@@ -80,7 +81,17 @@ test("the player module", async (t) => {
         )?.language,
     );
     assert.match(await shown.jsonValue(), /^es/);
-    assertConsecutive((await played(page)).map(({ segment }) => segment));
+    return (await played(page)).map(({ segment }) => segment);
+  }
+
+  await t.test("takes up subtitles that begin after it has, and misses no segment", async (t) => {
+    assertConsecutive(await playedUntilSubtitles(t, "titled", "-t 6 -c copy"));
+  });
+
+  await t.test("and does not wait for a last segment before them that is too short to play", async (t) => {
+    const numbers = await playedUntilSubtitles(t, "stub", "-t 6.1 -preset ultrafast -c:a aac");
+    assert.ok(numbers[0] < 3, String(numbers));
+    assertConsecutive(numbers.includes(3) ? numbers : numbers.map((each) => (each > 3 ? each - 1 : each)));
   });
 
   await t.test("joins while the sound is away, and has it in old video and once it is back", async (t) => {
