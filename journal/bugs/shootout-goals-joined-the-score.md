@@ -22,6 +22,10 @@ In the last case those goals leave the score when it comes.
 The tester of that fix, a model, then corrected a scorer after the whistle, in a feed that sent proper kicks. The kicks began the shoot-out, the corrected goal became one of them, and a 1-1 draw showed as 0-1.
 Now a feed that reports a scored kick as such is never guessed at, and an amendment of an earlier goal is never a kick. A goal that is retracted and sent again after the whistle still is one, if the feed's kicks are goals too.
 
+The next tester, also a model, broke both halves of that. "Earlier" was judged by arrival, so a kick that was reported before a late `full_time` left the shoot-out when it was amended, and a late goal entered it. An incident now keeps the
+earliest stamp that it has had. And one miss that was mended by hand into a scored `shootout_kick` moved every other kick into the score. A feed is now guessed at once it has more goals after the whistle than scored kicks.
+Ignoring kicks that had been amended was the other option. It would have guessed at a proper feed whose only scored kick had its taker named afterwards.
+
 **What remains.** The first kick is in the score until the second, or until a miss is reported: `after_extra_time.known_issue_the_first_kick…`. If nothing marks the end of play either, kicks are the same events as goals in added time.
 An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score.
 A feed that reports no misses shows only the kicks that were scored.

@@ -374,6 +374,34 @@ TEST_F(after_extra_time, an_amended_goal_stays_in_the_score_once_the_kicks_have_
   EXPECT_EQ(result(), "1-1 (1-1)");
 }
 
+TEST_F(after_extra_time, so_does_one_that_was_reported_after_the_whistle) {
+  const std::uint64_t late = goal("home", "h2", 400'000);
+  goal("home", "h9");
+  goal("away", "a4");
+  report(fmt::format(R"("type":"goal","team":"home","player":"h4","amends":{})", late));
+  EXPECT_EQ(result(), "2-1 (1-1)");
+  report(fmt::format(R"("type":"goal","team":"home","player":"h5","amends":{})", late));
+  EXPECT_EQ(result(), "2-1 (1-1)");
+}
+
+TEST_F(after_extra_time, an_amended_kick_stays_one_although_it_was_reported_before_the_whistle) {
+  period("extra_second");
+  now_ms += 300'000;
+  const std::uint64_t first = goal("home", "h9");
+  goal("away", "a4");
+  report(R"("type":"period","period":"full_time")", 60'000);
+  report(fmt::format(R"("type":"goal","team":"home","player":"h4","amends":{})", first));
+  EXPECT_EQ(result(), "1-1 (1-1)");
+}
+
+TEST_F(after_extra_time, one_kick_that_is_mended_by_hand_leaves_the_others_in_the_shootout) {
+  goal("home", "h9");
+  const std::uint64_t miss = kick("away", false);
+  goal("home", "h7");
+  report(fmt::format(R"("type":"shootout_kick","team":"away","scored":true,"amends":{})", miss));
+  EXPECT_EQ(result(), "1-1 (2-1)");
+}
+
 TEST_F(after_extra_time, a_whistle_that_came_too_soon_is_undone_by_the_next_period) {
   goal("home", "h9");
   goal("away", "a4");

@@ -104,8 +104,10 @@ void refile(match_state& state, incident_list& from, incident::kind type) {
             [](const incident* a, const incident* b) { return a->seq() < b->seq(); });
 }
 
-bool amends_one_from_before(const incident& action, std::uint64_t seq) {
-  return !action.revisions().empty() && first_seq(action) < seq;
+/// Corrections are often stamped when they are sent, so an incident is as early as any of its revisions.
+moment earliest_moment(const incident& action) {
+  const moment own = moment_of(action);
+  return action.has_earliest_ms() ? std::min(own, moment(action.earliest_ms(), first_seq(action))) : own;
 }
 
 /// How many goals and kicks are stamped between these moments, beyond those that may correct earlier ones.
@@ -116,7 +118,7 @@ std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optiona
     if (each.type() == incident::retract) {
       attempts -= is_later || (each.seq() > whistle.second && each.ref() < whistle.second) ? 1 : 0;
     } else if (each.type() != incident::card && is_later) {
-      attempts += amends_one_from_before(each, whistle.second) ? 0 : 1;
+      attempts += earliest_moment(each) > whistle ? 1 : 0;
     }
   }
   return attempts - std::ranges::count_if(state.amendments(), [&](const amendment& each) {
@@ -126,20 +128,23 @@ std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optiona
 }
 
 /// A feed that reports scored kicks as goals need not say that the shoot-out has begun, since only kicks can
-/// follow extra time. But one goal alone may be a winner that was entered after the whistle.
+/// follow extra time. But one goal alone may be a winner that was entered after the whistle, and so may the
+/// goals of a feed that reports at least as many scored kicks as such.
 std::optional<moment> unstated_start(match_state& state) {
   const std::optional<moment> whistle = end_of_extra_time(state);
-  const bool has_begun = whistle && std::ranges::none_of(state.kicks(), &incident::scored) &&
-                         attempts_between(state, *whistle, shootout_start(state)) > 1;
+  if (!whistle) {
+    return std::nullopt;
+  }
+  const std::ptrdiff_t attempts = attempts_between(state, *whistle, shootout_start(state));
+  const std::ptrdiff_t scored = std::ranges::count_if(state.kicks(), &incident::scored);
+  const bool has_begun = attempts > 1 && (scored == 0 || attempts - state.kicks_size() > scored);
   return has_begun ? whistle : std::nullopt;
 }
 
-/// Many feeds report a scored kick of the shoot-out as a goal. Those first reported before `kicks_from` are
-/// none, whatever stamp an amendment has given them.
-void mark_shootout(match_state& state, moment start, std::uint64_t kicks_from) {
+/// Many feeds report a scored kick of the shoot-out as a goal.
+void mark_shootout(match_state& state, moment start, moment (*when)(const incident&)) {
   for (incident& each : *state.mutable_incidents()) {
-    each.set_in_shootout(each.type() != incident::retract && moment_of(each) > start &&
-                         !amends_one_from_before(each, kicks_from));
+    each.set_in_shootout(each.type() != incident::retract && when(each) > start);
     if (each.in_shootout() && each.type() == incident::goal) {
       each.set_type(incident::shootout_kick);
       each.set_scored(true);
@@ -256,6 +261,7 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
   if (target != nullptr) {
     if (action) {
       action->mutable_revisions()->MergeFrom(target->revisions());
+      action->set_earliest_ms(earliest_moment(*target).first);
       action->set_seq(action->type() == target->type() ? target->seq() : action->seq());
     }
     noted.set_of_incident(target->seq());
@@ -274,9 +280,9 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
 
 void derive_from_incidents(match_state& state) {
   if (const std::optional<moment> whistle = unstated_start(state)) {
-    mark_shootout(state, *whistle, whistle->second);
+    mark_shootout(state, *whistle, earliest_moment);
   } else if (const std::optional<moment> start = shootout_start(state)) {
-    mark_shootout(state, *start, 0);
+    mark_shootout(state, *start, moment_of);
   }
   for_each_retraction(state, cancel);
   auto standing = in_time_order(lists_of(state));
