@@ -8,7 +8,7 @@
 namespace touchline::ads {
 namespace {
 
-static_assert(first_counter >= overlay::max_catalogue_entries);
+static_assert(first_ad_counter >= overlay::max_catalogue_entries);
 
 /// Wherever it starts, at least this many segments begin within the ad.
 std::size_t segments_of(const model::advertising& all, creative_id creative) {
@@ -29,19 +29,20 @@ std::optional<std::uint16_t> counter_of(const model::advertising& all, const ad_
   for (std::size_t event = 0; event < tracking_events.size(); ++event) {
     const std::size_t place = segment_with(all, creative, event);
     if (place == segments - 1 ? ends_ad(all, window) : place == window.first_slot / all.slots_per_segment()) {
-      return first_counter + (creative * tracking_events.size()) + event;
+      return first_ad_counter + (creative * tracking_events.size()) + event;
     }
   }
   return std::nullopt;
 }
 
 std::optional<counted_events> events_of(const model::advertising& all, std::size_t counter) {
-  if (counter < first_counter || counter - first_counter >= all.creatives_size() * tracking_events.size()) {
+  if (counter < first_ad_counter ||
+      counter - first_ad_counter >= all.creatives_size() * tracking_events.size()) {
     return std::nullopt;
   }
   counted_events events{
-      .creative = static_cast<creative_id>((counter - first_counter) / tracking_events.size()),
-      .first = (counter - first_counter) % tracking_events.size()};
+      .creative = static_cast<creative_id>((counter - first_ad_counter) / tracking_events.size()),
+      .first = (counter - first_ad_counter) % tracking_events.size()};
   events.end = events.first + 1;
   while (events.end < tracking_events.size() &&
          segment_with(all, events.creative, events.end) == segment_with(all, events.creative, events.first)) {
@@ -52,7 +53,7 @@ std::optional<counted_events> events_of(const model::advertising& all, std::size
 
 util::json counts_json(const model::advertising& all, std::span<const std::uint64_t> by_sponsor) {
   util::json shown = util::json::object();
-  for (std::size_t counter = first_counter; counter < by_sponsor.size(); ++counter) {
+  for (std::size_t counter = first_ad_counter; counter < by_sponsor.size(); ++counter) {
     const auto events = by_sponsor[counter] > 0 ? events_of(all, counter) : std::nullopt;
     for (std::size_t event = 0; events && event < tracking_events.size(); ++event) {
       util::json& count =

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "model/ad_window.h"
+#include "model/impression.h"
 #include "model/match.pb.h"
 #include "util/json.h"
 
@@ -21,11 +22,9 @@ constexpr auto tracking_events =
 
 /// In a match's life, with those that have been replaced.
 constexpr int max_creatives = 200;
-/// Above every sponsor's index.
-constexpr std::uint16_t first_counter = 1000;
 
 constexpr bool is_counter(std::size_t sponsor) {
-  return sponsor >= first_counter && sponsor < first_counter + (max_creatives * tracking_events.size());
+  return sponsor >= first_ad_counter && sponsor < first_ad_counter + (max_creatives * tracking_events.size());
 }
 
 /// Nothing if no event falls in that segment.

@@ -7,6 +7,9 @@
 
 namespace touchline {
 
+/// Above every sponsor's index. From here on, an index stands for events of an ad (ads/tracking.h).
+constexpr std::uint16_t first_ad_counter = 1000;
+
 struct impression {
   segment_number segment = 0;
   std::uint16_t sponsor = 0;

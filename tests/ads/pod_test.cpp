@@ -122,7 +122,7 @@ TEST(Tracking, EachEventCountsOnceAndNeverEarlyWhereverTheAdStarts) {
       for (std::uint32_t slots = per_segment; slots <= 40; ++slots) {
         model::advertising all = with_creatives({before, slots}, per_segment).advertising();
         begin_break(all, {.duration_ms = 60'000});
-        std::vector<std::uint64_t> counts(first_counter + 10);
+        std::vector<std::uint64_t> counts(first_ad_counter + 10);
         for (segment_number number = 0;
              const ad_window window = window_of(all, all.latest_break(), {0, 1}, number); ++number) {
           const auto counter = counter_of(all, window);

@@ -42,7 +42,7 @@ TEST_F(Audit, AnAdsEventMustBeCountedAsOftenAsItWasAcknowledged) {
   wire::update update;
   update.mutable_ad_break()->add_creatives_s(30);
   facts.apply(update);
-  results.add(count::ad_events, ads::first_counter, 3);
+  results.add(count::ad_events, first_ad_counter, 3);
   const auto with_starts = [this](std::uint64_t starts) {
     const millis at_ms = kick_off_ms + 9000;
     audit.take({0,

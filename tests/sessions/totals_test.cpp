@@ -59,6 +59,24 @@ TEST(Totals, DoNotAgeWhenAWokenReplicaReportsWithAnOldDate) {
   EXPECT_EQ(shown(origin, 1)->complete_as_of_ms, now_ms);
 }
 
+TEST(Totals, NeitherImpressionsNorAdEventsFallBecauseTheOthersRose) {
+  monotonic_totals edge;
+  using counts = std::pair<std::uint64_t, std::uint64_t>;
+  const auto shown_after = [&](counts stated, millis as_of_ms, millis at_ms) {
+    wire::statement statement = report_of(0, stated.first, now_ms + as_of_ms).shards().at(0);
+    auto& by_sponsor = *(*statement.mutable_matches())[match].mutable_by_sponsor();
+    by_sponsor.Resize(1000, 0);
+    by_sponsor.Add(stated.second);
+    edge.take(statement, now_ms + at_ms);
+    return counts(edge.counts_of(match)->front(), edge.counts_of(match)->back());
+  };
+  EXPECT_EQ(shown_after({352, 4}, 0, 2000), counts(352, 4));
+  EXPECT_EQ(shown_after({347, 20}, 0, 2100), counts(352, 4));
+  EXPECT_EQ(shown_after({360, 3}, 500, 2200), counts(352, 4));
+  EXPECT_EQ(shown_after({360, 20}, 500, 2300), counts(360, 20));
+  EXPECT_EQ(shown_after({359, 21}, 2400, 4000), counts(359, 21)) << "a segment has changed its receipt";
+}
+
 TEST(Totals, RowsThatOvertakeEachOtherAreNoLossButRowsThatStayShortAre) {
   std::uint64_t lost = 0;
   totals_aggregator origin([&](const cluster::loss& loss) { lost += loss.impressions(); });

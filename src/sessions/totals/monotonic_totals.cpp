@@ -1,8 +1,10 @@
 #include "sessions/totals/monotonic_totals.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
+#include "model/impression.h"
 #include "util/bytes.h"
 
 namespace touchline::sessions {
@@ -16,6 +18,22 @@ constexpr millis max_cycle_ms = 8000;
 /// The limit also undoes a time from a clock that has since been set back.
 void advance(millis& held_ms, millis given_ms, millis limit_ms) {
   held_ms = std::min(limit_ms, std::max(held_ms, given_ms));
+}
+
+/// The sponsors' impressions, and the ads' events.
+std::pair<std::uint64_t, std::uint64_t> sums_of(const auto& by_sponsor) {
+  const std::span counts(by_sponsor.data(), by_sponsor.size());
+  const std::size_t sponsors = std::min<std::size_t>(counts.size(), first_ad_counter);
+  return {total_of(counts.first(sponsors)), total_of(counts.subspan(sponsors))};
+}
+
+/// Neither sum may hide a fall of the other. But a segment whose receipt is replaced can move between them,
+/// which a row can show only if it is complete up to when the one that is held was taken.
+bool counts_as_much(const wire::row& row, millis as_of_ms, const monotonic_totals::held_row& held) {
+  const auto [impressions, events] = sums_of(row.by_sponsor());
+  const auto [held_impressions, held_events] = sums_of(held.by_sponsor);
+  return as_of_ms > held.taken_ms ? impressions + events >= held_impressions + held_events
+                                  : impressions >= held_impressions && events >= held_events;
 }
 
 }  // namespace
@@ -60,8 +78,8 @@ void monotonic_totals::take(const wire::statement& statement, millis now_ms,
     }
     held_row& held = rows_[match];
     const millis as_of_ms = std::min(now_ms, row.as_of_ms());
-    const bool better = as_of_ms != 0 && as_of_ms >= std::min(now_ms, held.as_of_ms) &&
-                        total_of(row.by_sponsor()) >= total_of(held.by_sponsor);
+    const bool better =
+        as_of_ms != 0 && as_of_ms >= std::min(now_ms, held.as_of_ms) && counts_as_much(row, as_of_ms, held);
     if (row.state() <= held.state && (held.state != wire::counting || !better)) {
       continue;
     }
