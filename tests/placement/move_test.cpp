@@ -283,15 +283,20 @@ TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   EXPECT_LE(hops, 7);
 }
 
+/// Reserves twice its limit, and leaves `session` as one that has no place.
+void overfill(simulated_machine& machine, session_claims& session) {
+  while (machine.viewer_count() < 2 * machine.service->limit()) {
+    ++session.session.random;
+    machine.reserve({.session = session, .choice = session.first_choice}, false);
+  }
+  ++session.session.random;
+}
+
 TEST(redirects, for_want_of_room_end_after_one) {
   match_day day({.sites = 1, .machines = 2});
   day.fill(1);
   session_claims session = day.audience.viewers.front().session;
-  while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
-    ++session.session.random;
-    day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
-  }
-  ++session.session.random;
+  overfill(day.sites[0], session);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {}, false, 1), 1);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {}, true, 1), std::nullopt);
 }
@@ -302,11 +307,7 @@ TEST(redirects, for_want_of_room_try_a_site_that_the_viewer_may_have_left_last_a
   day.kill_site(2);
   day.run_s(10);
   session_claims session = day.audience.viewers.front().session;
-  while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
-    ++session.session.random;
-    day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
-  }
-  ++session.session.random;
+  overfill(day.sites[0], session);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1}, false, 6), std::nullopt);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), 1);
   day.run_s(2);
@@ -318,20 +319,13 @@ TEST(redirects, of_a_stock_player_take_room_once_and_then_lead_to_the_same_machi
   match_day day({.sites = 1, .machines = 2});
   day.fill(1);
   session_claims session = day.audience.viewers.front().session;
-  const auto overfill = [&](node_id machine) {
-    while (day.sites[machine].viewer_count() < 2 * day.sites[machine].service->limit()) {
-      ++session.session.random;
-      day.sites[machine].reserve({.session = session, .choice = session.first_choice}, false);
-    }
-    ++session.session.random;
-  };
   const auto redirect = [&day](const session_claims& whom, std::uint64_t segment) {
     return day.sites[0].service->redirect_unplaced(whom, {.guessed = true}, false, segment);
   };
-  overfill(0);
+  overfill(day.sites[0], session);
   const session_claims sent = session;
   EXPECT_EQ(redirect(sent, 1), 1);
-  overfill(1);
+  overfill(day.sites[1], session);
   day.run_s(2);
   EXPECT_EQ(redirect(session, 2), std::nullopt);
   EXPECT_EQ(redirect(sent, 2), 1);
@@ -346,11 +340,7 @@ TEST(redirects, of_a_stock_player_that_comes_straight_back_go_to_another_site_an
   match_day day({.sites = 3, .machines = 1});
   day.fill(1);
   session_claims session = day.audience.viewers.front().session;
-  while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
-    ++session.session.random;
-    day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
-  }
-  ++session.session.random;
+  overfill(day.sites[0], session);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), 2);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), 1);
   EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, {1, true}, false, 7), std::nullopt);
