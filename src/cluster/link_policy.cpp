@@ -1,25 +1,12 @@
 #include "cluster/link_policy.h"
 
-#include <algorithm>
-
-#include "rpc/mesh.h"
+#include "cluster/map_check.h"
 
 namespace touchline::cluster {
 
 bool is_admitted(const map_view& view, node_id peer) {
   return peer == view.self() || !view.knows(peer) ||
          (view.node(peer).state() != removed && !view.node(peer).barred());
-}
-
-bool is_former_address(const map_view& view, node_id peer, std::uint64_t address) {
-  if (!view.knows(peer) || view.node(peer).role() != edge) {
-    return false;
-  }
-  const auto matches = [address](std::string_view listed) {
-    return rpc::address_hash(listed.substr(0, listed.find(' '))) == address;
-  };
-  return std::ranges::any_of(view.node(peer).former_addresses(), matches) &&
-         !matches(view.node(peer).peer_address());
 }
 
 bool may_be_old_host(const map_view& view, std::uint64_t own_address, node_id peer, std::uint64_t address) {

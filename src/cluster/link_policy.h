@@ -10,10 +10,6 @@ namespace touchline::cluster {
 /// yet may be newer than the map.
 bool is_admitted(const map_view& view, node_id peer);
 
-/// The map has moved this edge away from the peer address with this `rpc::address_hash`. Origins are left
-/// out: an edge's map may be out of date, and it is they who must then reach it with a newer one.
-bool is_former_address(const map_view& view, node_id peer, std::uint64_t address);
-
 /// Whether a caller that names `address` is refused and called back. A node that names a former address
 /// itself refuses nobody, or two real edges whose settings are out of date would never answer each other.
 bool may_be_old_host(const map_view& view, std::uint64_t own_address, node_id peer, std::uint64_t address);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "rpc/mesh.h"
 #include "util/log.h"
 
 namespace touchline::cluster {
@@ -60,6 +61,17 @@ std::string why_unusable(const cluster_map& map, const map_view& view) {
 bool has_left(const node_entry& node, const node_entry& listed) {
   return addresses_of(listed) != addresses_of(node) &&
          std::ranges::count(node.former_addresses(), addresses_of(listed)) > 0;
+}
+
+bool is_former_address(const map_view& view, node_id peer, std::uint64_t address) {
+  if (!view.knows(peer) || view.node(peer).role() != edge) {
+    return false;
+  }
+  const auto matches = [address](std::string_view listed) {
+    return rpc::address_hash(listed.substr(0, listed.find(' '))) == address;
+  };
+  return std::ranges::any_of(view.node(peer).former_addresses(), matches) &&
+         !matches(view.node(peer).peer_address());
 }
 
 bool set_addresses(cluster_map& map, const cluster_map& roster) {

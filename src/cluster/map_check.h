@@ -13,6 +13,10 @@ std::string why_unusable(const cluster_map& map, const map_view& view);
 /// Settings list the node at an address from which it has moved.
 bool has_left(const node_entry& node, const node_entry& listed);
 
+/// The map has moved this edge away from the peer address with this `rpc::address_hash`. Origins are left
+/// out: an edge's map may be out of date, and it is they who must then reach it with a newer one.
+bool is_former_address(const map_view& view, node_id peer, std::uint64_t address);
+
 /// Takes the roster's `origin_rtt_ms`, and its addresses and regions for the nodes that are in both. True if
 /// any differed.
 bool set_addresses(cluster_map& map, const cluster_map& roster);
