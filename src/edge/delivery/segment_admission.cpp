@@ -1,8 +1,6 @@
 #include "edge/delivery/segment_admission.h"
 
 #include <absl/hash/hash.h>
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "edge/balancing.h"
@@ -23,16 +21,6 @@ prometheus::Counter& hedge_counter(const char* outcome) {
 /// It may have left any of its edges, and comes back to this one after each redirect.
 bool is_stock_at_own_url(const edge_context& edge, const session_request& request) {
   return edge.urls.shared_url_of(request.http).empty() && !request.http.parameter("wait");
-}
-
-std::string with_hops(std::string_view query, int hops) {
-  std::vector<std::string> fields =
-      absl::StrSplit(absl::string_view(query.data(), query.size()), '&', absl::SkipEmpty());
-  std::erase_if(fields, [](const std::string& each) { return each.starts_with("hops="); });
-  if (hops > 0) {
-    fields.push_back(fmt::format("hops={}", hops));
-  }
-  return absl::StrJoin(fields, "&");
 }
 
 }  // namespace

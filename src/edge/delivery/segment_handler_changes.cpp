@@ -2,6 +2,7 @@
 
 #include "edge/delivery/availability.h"
 #include "edge/delivery/segment_handler.h"
+#include "edge/delivery/segment_query.h"
 
 namespace touchline::edge {
 
@@ -105,7 +106,7 @@ bool segment_handler::follow_move(id which) {
   admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
                       request->number,
                       request->query_with(request->has_wait ? fmt::format("wait={}", left_ms)
-                                                            : fmt::format("hops={}", request->hops + 1)));
+                                                            : with_hops({}, request->hops + 1)));
   finish(which);
   return true;
 }

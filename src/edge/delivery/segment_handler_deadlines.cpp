@@ -1,6 +1,5 @@
-#include <fmt/format.h>
-
 #include "edge/delivery/segment_handler.h"
+#include "edge/delivery/segment_query.h"
 #include "util/log.h"
 
 namespace touchline::edge {
@@ -164,7 +163,7 @@ bool segment_handler::try_other_replica(const segment_request& request, promethe
   }
   why.Increment();
   admission_.redirect(request.reply, session, *other, request.track, request.number,
-                      request.query_with(fmt::format("hops={}", request.hops + 1)));
+                      request.query_with(with_hops({}, request.hops + 1)));
   return true;
 }
 

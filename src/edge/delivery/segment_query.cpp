@@ -1,5 +1,9 @@
 #include "edge/delivery/segment_query.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
 #include "admin/numbers.h"
 #include "edge/delivery/availability.h"
 #include "media/parts.h"
@@ -41,6 +45,16 @@ std::optional<segment_query> read_segment_query(const session_request& request) 
                        .part = static_cast<std::uint16_t>(part_text ? index + 1 : 0),
                        .stream = stream == "1",
                        .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
+}
+
+std::string with_hops(std::string_view query, int hops) {
+  std::vector<std::string> fields =
+      absl::StrSplit(absl::string_view(query.data(), query.size()), '&', absl::SkipEmpty());
+  std::erase_if(fields, [](const std::string& each) { return each.starts_with("hops="); });
+  if (hops > 0) {
+    fields.push_back(fmt::format("hops={}", hops));
+  }
+  return absl::StrJoin(fields, "&");
 }
 
 }  // namespace touchline::edge

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "edge/edge_context.h"
@@ -25,5 +26,8 @@ struct segment_query {
 // These two answer 400, and return nothing, if the text is malformed.
 std::optional<millis> read_wait(std::string_view text, millis longest_ms, const http::response_handle& reply);
 std::optional<segment_query> read_segment_query(const session_request& request);
+
+/// The query with that count of redirects, in place of any that it had.
+std::string with_hops(std::string_view query, int hops);
 
 }  // namespace touchline::edge
