@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <ranges>
+
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/json.h"
@@ -29,18 +32,35 @@ bool is_intact(const fs::path& file, const std::string& checksum) {
   }
 }
 
+/// By the edge's name.
+std::map<std::string, std::string> edge_checksums(const backup_folder& folder) {
+  const nlohmann::json manifest = nlohmann::json::parse(util::read_file(folder.path / manifest_name));
+  std::map<std::string, std::string> checksums;
+  for (const auto& [name, checksum] : manifest.at("files").items()) {
+    if (const fs::path file = folder.path / name; file == folder.edge(file.stem())) {
+      checksums[file.stem()] = checksum;
+    }
+  }
+  return checksums;
+}
+
 }  // namespace
 
 bool backup_folder::has_blob(const std::string& hash) const {
   return is_intact(blobs() / hash, fs::path(hash).filename());
 }
 
+std::set<std::string> backup_folder::listed_edges() const {
+  const std::map<std::string, std::string> checksums = edge_checksums(*this);
+  const auto names = std::views::keys(checksums);
+  return {names.begin(), names.end()};
+}
+
 std::set<std::string> backup_folder::intact_edges() const {
-  const nlohmann::json manifest = nlohmann::json::parse(util::read_file(path / manifest_name));
   std::set<std::string> names;
-  for (const auto& [name, checksum] : manifest.at("files").items()) {
-    if (const fs::path file = path / name; file == edge(file.stem()) && is_intact(file, checksum)) {
-      names.insert(file.stem());
+  for (const auto& [name, checksum] : edge_checksums(*this)) {
+    if (is_intact(edge(name), checksum)) {
+      names.insert(name);
     }
   }
   return names;

@@ -39,6 +39,7 @@ struct backup_folder {
   /// and edges to has_blob() and intact_edges().
   [[nodiscard]] cluster::data_owner verify(missing_blobs policy = missing_blobs::refuse) const;
   /// Their names.
+  [[nodiscard]] std::set<std::string> listed_edges() const;
   [[nodiscard]] std::set<std::string> intact_edges() const;
 };
 

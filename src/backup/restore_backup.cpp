@@ -34,6 +34,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* unstarted_mark = "restored";
+constexpr const char* scratch_ledger = "ledger.db.probe";
 constexpr std::chrono::seconds probe_timeout{1};
 
 /// What the nodes are given.
@@ -43,6 +44,7 @@ struct store_contents {
   std::set<std::string> edges;  // whose ledgers are intact
   // These depend on what this host knows, and so may differ from the other hosts'.
   std::function<bool(member_id, match_id)> erased_since;
+  sessions::backup_earnings earnings;
   bucket_shares bucket;
   std::vector<std::string> moved_back;
 
@@ -180,22 +182,50 @@ void copy_ledger(const fs::path& from, const fs::path& to) {
   }
 }
 
-/// Only the ledgers name the store that was backed up. Opening one changes it, so a copy is opened.
+/// Opening a ledger changes it, so a copy is opened. False if it cannot be read.
+bool read_ledger(const backup_folder& from, const std::string& edge, const fs::path& scratch,
+                 const std::function<void(store::sqlite_file&)>& read) {
+  bool readable = true;
+  copy_durably(from.edge(edge), scratch);
+  try {
+    store::sqlite_file ledger(scratch);
+    read(ledger);
+  } catch (const store::file_error& error) {
+    log::warn("a ledger of the backup cannot be read", {{"edge", edge}, {"cause", error.what()}});
+    readable = false;
+  }
+  fs::remove(scratch);
+  return readable;
+}
+
+/// Only the ledgers name the store that was backed up.
 cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scratch) {
   for (const std::string& edge : from.intact_edges()) {
     std::string label;
-    copy_durably(from.edge(edge), scratch);
-    try {
-      label = store::sqlite_file(scratch).owner();
-    } catch (const store::file_error& error) {
-      log::warn("a ledger does not say whose it is", {{"edge", edge}, {"cause", error.what()}});
-    }
-    fs::remove(scratch);
+    read_ledger(from, edge, scratch, [&label](store::sqlite_file& ledger) { label = ledger.owner(); });
     if (cluster::store_id found = 0; absl::SimpleHexAtoi(label.substr(label.find('.') + 1), &found)) {
       return found;
     }
   }
   return cluster::no_store;
+}
+
+/// Of no match, unless every ledger can be read: another host may have an intact copy, and restore it.
+sessions::backup_earnings earnings_in(const backup_folder& from, const store_contents& store,
+                                      const fs::path& scratch) {
+  sessions::backup_earnings earnings;
+  for (const match_id match : rewinding_matches_in(store.keys)) {
+    earnings.try_emplace(match);
+  }
+  const auto add = [&](const std::string& edge) {
+    return store.edges.contains(edge) && read_ledger(from, edge, scratch, [&](store::sqlite_file& ledger) {
+             sessions::add_earnings(ledger, earnings);
+           });
+  };
+  if (!earnings.empty() && !std::ranges::all_of(from.listed_edges(), add)) {
+    earnings.clear();
+  }
+  return earnings;
 }
 
 /// Where the node still has data of that store.
@@ -205,7 +235,7 @@ std::optional<fs::path> data_of(const cluster::node_settings& node, const cluste
 
 void forget_members(const fs::path& ledger_file, const store_contents& store) {
   store::sqlite_file ledger(ledger_file);
-  sessions::forget_members(ledger, next_segments_in(store.keys), store.erased_since);
+  sessions::forget_members(ledger, store.earnings, next_segments_in(store.keys), store.erased_since);
 }
 
 void write_data(const backup_folder& from, const store_contents& store, const cluster::data_owner& owner,
@@ -308,7 +338,7 @@ cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<c
       later.add(*std::move(saved));
     }
     if (with_data.empty()) {
-      original.store = store_copied_in(from, node.data_dir / "ledger.db.probe");
+      original.store = store_copied_in(from, node.data_dir / scratch_ledger);
     }
     if (const std::optional<fs::path> place = data_of(node, original)) {
       origin_ran_here |= node.role == cluster::process_role::origin;
@@ -322,6 +352,11 @@ cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<c
   store.erased_since = later.erased_since();
   for (const cluster::node_settings* node : with_data) {
     require_unused(*node, owner, store, attempt);
+  }
+  if (const auto edge =
+          std::ranges::find(with_data, cluster::process_role::edge, &cluster::node_settings::role);
+      edge != with_data.end()) {
+    store.earnings = earnings_in(from, store, (*edge)->data_dir / scratch_ledger);
   }
   for (const cluster::node_settings* node : with_data) {
     if (const std::optional<fs::path> written = cluster::place_of(node->data_dir, owner); !written) {

@@ -48,6 +48,16 @@ std::set<match_id> final_matches_in(const origin::stored_keys& keys) {
   return found;
 }
 
+std::set<match_id> rewinding_matches_in(const origin::stored_keys& keys) {
+  std::set<match_id> found;
+  for (const auto& [id, match] : matches_in(keys)) {
+    if (model::has_archive(match.video().info()) && !match.video().has_final_totals()) {
+      found.insert(id);
+    }
+  }
+  return found;
+}
+
 std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys) {
   std::map<match_id, segment_number> found;
   for (const auto& [id, match] : matches_in(keys)) {

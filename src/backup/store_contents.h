@@ -16,6 +16,8 @@ namespace touchline::backup {
 /// These throw if a record is missing or cannot be read.
 cluster::cluster_map map_in(const origin::stored_keys& keys);
 std::set<match_id> final_matches_in(const origin::stored_keys& keys);
+/// Those that can be rewound, and whose totals are not final.
+std::set<match_id> rewinding_matches_in(const origin::stored_keys& keys);
 std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys);
 /// The keys between two others.
 struct key_gap {

@@ -1,14 +1,18 @@
 // A match of fourteen minutes, published at once, and viewers who go back in it.
 #include <gmock/gmock.h>
 
+#include <csignal>
+
 #include "cluster_processes/watched_match.h"
 #include "support/earn_impression.h"
+#include "support/jwt.h"
 #include "support/program.h"
 
 namespace touchline::testing {
 namespace {
 
 using ::testing::AllOf;
+using ::testing::ElementsAre;
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
 using ::testing::Not;
@@ -158,6 +162,93 @@ TEST_F(rewinding, a_replay_outlives_its_bill_and_a_restore_until_it_is_deleted) 
   ASSERT_EQ(run_program({"delete", "cup", "--cluster", cluster.dir()}).status, 0);
   EXPECT_TRUE(eventually([&] { return get("s2-m0", "3.m4s").status == 404; }));
   EXPECT_TRUE(eventually([&] { return !std::filesystem::exists(page_at("origin1", 0)); }));
+}
+
+/// Members with one screen, in a match of 120 segments.
+class rejoining : public rewinding {
+ protected:
+  void SetUp() override {
+    util::json catalogue = util::json::parse(small_catalogue);
+    catalogue["rewind_s"] = 800;
+    cluster.create_match("cup", catalogue.dump());
+    for (segment_number number = 0; number < 120; ++number) {
+      cluster.publish_segment("cup", number, fmt::format("video {}", number));
+    }
+    ASSERT_TRUE(eventually([&] { return join().at("next_segment") == 119; }));
+    watch(edge, 119);
+  }
+  /// Gives the session's URLs.
+  util::json join_as(const std::string& member) {
+    const std::string token = hs256_token(
+        {{"sub", member}, {"screens", 1}, {"exp", (wall_ms() / 1000) + 600}}, cluster.file().member_secret);
+    answer got;
+    eventually([&] {
+      return (got = http("POST", cluster.url(edge) + "/v1/matches/cup/sessions", token, usual_choice))
+                 .status == 201;
+    });
+    path = http::split_url(got.json().at("urls").at(0).get<std::string>()).target;
+    return got.json().at("urls");
+  }
+  /// Those of the segments that come with the sponsor and no receipt.
+  [[nodiscard]] std::vector<segment_number> forgone_of(std::vector<segment_number> numbers) const {
+    std::erase_if(numbers, [this](segment_number number) {
+      std::string body;
+      EXPECT_TRUE(eventually([&] {
+        body = get(edge, fmt::format("{}.m4s?hops=2", number)).body;
+        return body.find("aurora") != std::string::npos;
+      })) << body;
+      return !receipt_in(body).empty();
+    });
+    return numbers;
+  }
+
+  const std::string edge = "s0-m0";
+};
+
+TEST_F(rejoining, with_a_replica_frozen_a_member_earns_what_lies_between_and_beyond_what_they_watched) {
+  const util::json urls = join_as("ana");
+  watch(edge, 10);
+  watch(edge, 60);
+  const auto frozen = std::ranges::find_if(urls, [this](const util::json& url) {
+    return !cluster.node_at(url.get<std::string>()).starts_with("s0");
+  });
+  cluster.signal(cluster.node_at(frozen->get<std::string>()), SIGSTOP);
+  join_as("ana");
+  EXPECT_THAT(forgone_of({0, 10, 40, 60, 100}), ElementsAre(10, 60));
+}
+
+TEST_F(rejoining, after_a_restore_a_member_forgoes_only_what_they_had_earned) {
+  join_as("ben");
+  watch(edge, 40);
+  ASSERT_EQ(run_program({"erase", "--cluster", cluster.dir(), "--member", "ana"}).status, 0);
+  for (const segment_number number : {10, 60}) {
+    join_as("ana");
+    watch(edge, number);
+  }
+  const std::string backup = cluster.dir() / "backup";
+  ASSERT_EQ(run_program({"backup", "--cluster", cluster.dir(), backup}).status, 0);
+  watch(edge, 61);
+  ASSERT_EQ(run_program({"erase", "--cluster", cluster.dir(), "--member", "ben"}).status, 0);
+  const auto restore = [&](std::vector<std::string> command) {
+    const std::vector nodes(cluster.file().nodes);
+    std::ranges::for_each(nodes, [&](const ctl::node_record& node) { cluster.kill(node.name); });
+    command.insert(command.begin(), {"restore", "--settings", cluster.file().settings_file, backup});
+    ASSERT_EQ(run_program(command).status, 0);
+    std::ranges::for_each(nodes, [&](const ctl::node_record& node) { cluster.restart(node.name); });
+    cluster.wait_until_healthy();
+  };
+  restore({});
+  join_as("ana");
+  EXPECT_THAT(forgone_of({0, 10, 11, 40, 59, 60, 61, 119}), ElementsAre(10, 60));
+  watch(edge, 61);
+  EXPECT_EQ(settled_total(cluster, "origin1", "cup"), 5);
+  join_as("ben");
+  EXPECT_THAT(forgone_of({0, 40}), ElementsAre()) << "an erasure forgets what was watched";
+
+  util::write_file(backup + "/edges/s2-m1.db", "cut short");
+  restore({"--partial", "--attempt", "2"});
+  join_as("ana");
+  EXPECT_THAT(forgone_of({0, 61, 119}), ElementsAre(0, 61, 119)) << "another host may restore that ledger";
 }
 
 }  // namespace

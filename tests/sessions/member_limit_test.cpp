@@ -143,7 +143,7 @@ TEST_F(MemberLimitWithRewinding, PastSixteenStretchesOnlyTheShortestGapsAreForgo
 TEST_F(MemberLimitWithRewinding, ASessionEarnsNothingThatASilentReplicaHasTaken) {
   const session_claims first = rejoin();
   const sessions::lease_id lease = at(replicas[4]).attach(first, true);
-  at(replicas[4]).acknowledge(lease, {2, 0, 0});  // so that its floor lets 7 be sent
+  at(replicas[4]).acknowledge(lease, {2, 0, 0});  // which announces 7
   at(replicas[4]).acknowledge(lease, {35, 0, 0});
   world.run_for(1000);
   cut_off_last_two();
@@ -152,11 +152,77 @@ TEST_F(MemberLimitWithRewinding, ASessionEarnsNothingThatASilentReplicaHasTaken)
   const session_claims second = rejoin();
   EXPECT_FALSE(second.earns(7));
   EXPECT_TRUE(second.earns(37));
+  EXPECT_TRUE(second.earns(20));
   // KNOWN ISSUE: nobody has watched it, but those who answer cannot tell it from segment 7.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.earns(20)), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second.earns(8)), "");
   world.heal();
   world.run_for(10'000);
   EXPECT_EQ(totals(home), counts{3});
+}
+
+TEST_F(MemberLimitWithRewinding, WithAReplicaSilentOnlyWhatIsNearTheEndedSessionsReceiptsIsForgone) {
+  ASSERT_EQ(acknowledge(viewer, 900), outcome::confirmed);  // another member is at the live edge
+  const session_claims first = rejoin();
+  const sessions::lease_id lease = at(replicas[4]).attach(first, true);
+  for (const segment_number segment : {100, 400}) {
+    at(replicas[4]).acknowledge(lease, {segment, 0, 0});
+    world.run_for(1000);
+  }
+  earn(first, {600});
+  cut_off_last_two();
+  at(replicas[4]).acknowledge(lease, {250, 0, 0});
+  world.run_for(1000);
+  const session_claims second = rejoin();
+  EXPECT_EQ(second.first_receipt, 0);
+  EXPECT_EQ(second.claimed, (segment_ranges{{95, 116}, {395, 416}, {600, 600}}));
+  world.heal();
+  world.run_for(10'000);
+  EXPECT_EQ(totals(home), counts{4}) << "segment 250 was never announced, so no replica took it";
+}
+
+TEST_F(MemberLimitWithRewinding, SteadyPlayIsAnnouncedAheadSoThatNoReceiptWaitsForARead) {
+  ASSERT_EQ(acknowledge(viewer, 900), outcome::confirmed);
+  // A cut-off replica takes only those that need no read.
+  for (segment_number last = 2; last < 30; ++last) {
+    ++member;
+    const session_claims first = rejoin();
+    const sessions::lease_id lease = at(replicas[4]).attach(first, true);
+    for (segment_number segment = 0; segment <= last; ++segment) {
+      if (segment == last) {
+        cut_off_last_two();
+      }
+      at(replicas[4]).acknowledge(lease, {segment, 0, 0});
+      world.run_for(1000);
+    }
+    const session_claims second = rejoin();
+    EXPECT_FALSE(second.earns(last));
+    EXPECT_TRUE(second.earns(last + 16));
+    at(replicas[4]).detach(lease);
+    world.heal();
+    world.run_for(10'000);
+    const auto runs = await<std::optional<std::vector<sessions::impression_run>>>([&](const auto& done) {
+                        at(home).impressions().runs_of(match, {}, first.session, done);
+                      }).value();
+    EXPECT_EQ(runs.at(0).last, last);
+  }
+}
+
+TEST_F(MemberLimitWithRewinding, ASessionThatAnnouncedNothingBeforeAnUpgradeMayHaveTakenAnySegment) {
+  cluster::cluster_map before = cluster.map();
+  before.set_epoch(before.epoch() + 1);
+  before.clear_feature_floor();
+  cluster[replicas[4]].view->adopt(before);
+  const session_claims first = rejoin();
+  const sessions::lease_id lease = at(replicas[4]).attach(first, true);
+  at(replicas[4]).acknowledge(lease, {100, 0, 0});
+  world.run_for(1000);
+  cut_off_last_two();
+  at(replicas[4]).acknowledge(lease, {7, 0, 0});
+  world.run_for(1000);
+  EXPECT_EQ(rejoin().first_receipt, 102);
+  world.heal();
+  world.run_for(10'000);
+  EXPECT_EQ(totals(home), counts{2});
 }
 
 TEST_F(MemberLimitWithRewinding, AnErasureForgetsWhatWasWatched) {

@@ -270,6 +270,56 @@ TEST(Invariant, NoSegmentCountsMoreOftenThanAMemberMayHaveSessions) {
   }
 }
 
+/// Sessions seek all over a recording, and go on acknowledging after they have been ended.
+TEST(Invariant, NoSegmentCountsTwiceForOneScreenThatRewinds) {
+  constexpr match_id match = 9;
+  constexpr segment_number segments = 600;
+  for (const std::uint64_t seed : seeds(usual_seeds / 15)) {
+    SCOPED_TRACE(seed);
+    faulty_cluster cluster(seed);
+    fake_world& world = cluster.world;
+    std::list<util::timer> players;
+    const auto play = [&](node_id edge, const session_claims& claims, sessions::lease_id lease) {
+      players.emplace_back(world[edge]).every(150, [&, edge, claims, lease, next = 0U]() mutable {
+        sessions::edge_sessions& store = *cluster[edge].edge;
+        next = next == 0 || world.chance(0.2) ? world.random() % segments : next + 1;
+        if (!claims.earns(next) || !store.leased(lease, world[edge].now_ms())) {
+          return;
+        }
+        world.chance(0.8) ? store.acknowledge(lease, {next, 0, 0})
+                          : store.record(claims, {{next, 0, 0}}, [](const auto&) {});
+      });
+    };
+    // Each member has a match of its own, and a new one comes before the last has earned everything.
+    match_id last_match = match;
+    int joins = 0;
+    cluster.act_under_faults([&](node_id edge) {
+      last_match = match + (joins++ / 6);
+      session_claims claims{.session = {0, 0, world.random()}, .match = last_match};
+      sessions::edge_sessions& store = *cluster[edge].edge;
+      store.admit({.match = claims.match,
+                   .member = 7,
+                   .session = claims.session,
+                   .max_sessions = 1,
+                   .layout = {1},
+                   .newest = segments,
+                   .now_ms = true_wall_offset_ms + world.now_ms(),
+                   .rewinds = true},
+                  [&, edge, claims,
+                   lease = store.attach(claims, false)](const sessions::admission_result& result) mutable {
+                    claims.first_receipt = result.first_receipt;
+                    claims.claimed = result.claimed;
+                    if (result.status == sessions::admission_status::admitted) {
+                      play(edge, claims, lease);
+                    }
+                  });
+    });
+    for (match_id each = match; each <= last_match; ++each) {
+      EXPECT_LE(most_counts_of_a_segment(cluster, each), 1) << cluster.faults->trace();
+    }
+  }
+}
+
 TEST(Replay, ASeedGivesTheSameRunAgain) {
   for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6}) {
     const verdict once = simulate(seed);

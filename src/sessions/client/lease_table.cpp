@@ -19,7 +19,7 @@ constexpr std::size_t max_draws = 64;
 
 lease_table::lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
                          delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
-                         std::function<millis(match_id)> segment_ms, std::function<bool()> keeps_floors)
+                         std::function<millis(match_id)> segment_ms, std::function<bool()> announces)
     : clock_(clock),
       self_(self),
       quorum_(quorum),
@@ -27,7 +27,7 @@ lease_table::lease_table(util::scheduler& clock, node_id self, quorum_client& qu
       deliveries_(deliveries),
       counts_deliveries_(std::move(counts_deliveries)),
       segment_ms_(std::move(segment_ms)),
-      keeps_floors_(std::move(keeps_floors)),
+      announces_(std::move(announces)),
       tick_timer_(clock),
       urgent_timer_(clock),
       wake_timer_(clock) {}
@@ -60,7 +60,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.ended = ends != relayed_ends_.end() && ends->second.contains(taken.key);
   taken.preferences_lost = false;
   taken.horizon = 0;
-  taken.floor = never_ended;
+  taken.announced.clear();
   taken.balloted_serial = 0;
   taken.urgent = false;
   taken.shared_until_ms = 0;

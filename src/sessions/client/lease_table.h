@@ -5,8 +5,8 @@
 // that was frozen or cut off knows by itself that it is stale.
 //
 // Acknowledgements are written only under a lease too. Without one the session may have ended long ago, and a
-// replica that had missed the end would take them. One that is beyond the lease's horizon waits for its
-// round's read, and then has a round of its own (model/receipt_horizon.h).
+// replica that had missed the end would take them. One that is beyond the lease's horizon, or that has not
+// been announced, waits for its round's read, and then has a round of its own (model/receipt_horizon.h).
 //
 // In a match that counts deliveries, only a round that carries this machine's delivery mark gives a lease. So
 // a read quorum has the mark before any overlay is sent, however soon the machine is cut off and lost. The
@@ -38,7 +38,7 @@ class lease_table {
  public:
   lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
               delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
-              std::function<millis(match_id)> segment_ms, std::function<bool()> keeps_floors);
+              std::function<millis(match_id)> segment_ms, std::function<bool()> announces);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -90,8 +90,7 @@ class lease_table {
     session_key key;
     lease_ref of;
     run_list runs;
-    bool beyond_horizon = false;          // or below the floor
-    std::optional<segment_number> floor;  // that its round tells the replicas
+    bool needs_read = false;
   };
   struct draw {
     segment_number number = 0;
@@ -144,9 +143,9 @@ class lease_table {
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
-    std::uint32_t ack_place = 0;         // among the group's acks, if the entry there is its own
-    segment_number horizon = 0;          // the highest that a round which renewed it has told the replicas
-    segment_number floor = never_ended;  // likewise, the lowest
+    std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
+    segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
+    segment_ranges announced;     // likewise, all of them
     std::uint32_t balloted_serial = 0;
     std::shared_ptr<pictures_sent> pictures;
     std::vector<std::function<void()>> on_pictures;  // for its next round
@@ -173,8 +172,9 @@ class lease_table {
     std::vector<lease_ref> described;  // those whose records carry a profile
     std::vector<run_list> acks;        // less those that a replica has refused
     posted_acks posted;
-    std::map<std::size_t, queued_acks> deferred;  // those beyond the horizon, by their record's index
+    std::map<std::size_t, queued_acks> deferred;  // those that need its read, by their record's index
     posted_acks deferred_posted;
+    std::vector<std::pair<lease_ref, segment_ranges>> announced;
     std::uint64_t emptied_mark = 0;  // the highest in any answer
     std::optional<delivery_mark> mark;
     bool mark_is_new = false;
@@ -201,6 +201,9 @@ class lease_table {
   // lease_table_receipts.cpp
   void queue_ack(lease_id lease, impression seen);
   void queue_unleased_acks(lease_id lease);
+  [[nodiscard]] bool needs_read(const slot& held, std::span<const run> runs) const;
+  /// What the round must announce, so that these acknowledgements and the next few may be sent.
+  session_control announce(round& batch, const queued_acks& queued);
   round take_acks(group& from, millis now_ms);
   void send_deferred(round& read);
   void confirm(const round& batch);
@@ -237,7 +240,7 @@ class lease_table {
   delivery_writer& deliveries_;
   std::function<bool(match_id)> counts_deliveries_;
   std::function<millis(match_id)> segment_ms_;
-  std::function<bool()> keeps_floors_;
+  std::function<bool()> announces_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   absl::flat_hash_map<lease_id, run_list> unleased_acks_;

@@ -5,6 +5,7 @@
 #include "sessions/client/batches.h"
 #include "sessions/client/lease_table.h"
 #include "sessions/model/receipt_horizon.h"
+#include "sessions/model/segment_ranges.h"
 
 namespace touchline::sessions {
 namespace {
@@ -60,7 +61,8 @@ void lease_table::queue_ack(lease_id lease, impression seen) {
     held.in->schedule->count_ack();
   }
   insert_if_room(acks[held.ack_place].runs, seen);
-  acks[held.ack_place].beyond_horizon |= seen.segment >= held.horizon || seen.segment < held.floor;
+  const run one = run::of(seen);
+  acks[held.ack_place].needs_read |= needs_read(held, {&one, 1});
   held.in->highest_ack = std::max(held.in->highest_ack.value_or(0), seen.segment);
 }
 
@@ -84,9 +86,8 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
     group& waiting = *slots_[lease].in;
     waiting.first_ack_ms = waiting.acks.empty() ? now_ms : waiting.first_ack_ms;
     waiting.posted[waiting.acks.size()] = std::move(done);
-    waiting.acks.emplace_back(
-        key, lease_ref{lease, slots_[lease].generation}, runs,
-        last >= slots_[lease].horizon || (!runs.empty() && runs.front().first < slots_[lease].floor));
+    waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs,
+                              needs_read(slots_[lease], runs));
     waiting.highest_ack = std::max(waiting.highest_ack.value_or(0), last);
     waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
     return true;
@@ -98,6 +99,22 @@ millis lease_table::posted_wait_ms() const {
   return std::min(std::ssize(slots_) - std::ssize(free_), max_posted_wait_ms);
 }
 
+bool lease_table::needs_read(const slot& held, std::span<const run> runs) const {
+  return (runs.empty() ? 0 : runs.back().last) >= held.horizon ||
+         (!covers(held.announced, runs) && announces_());
+}
+
+session_control lease_table::announce(round& batch, const queued_acks& queued) {
+  const slot* held = resolve(queued.of);
+  const bool is_due =
+      held != nullptr ? !covers(held->announced, queued.runs, announced_spare) : queued.needs_read;
+  if (!is_due || !announces_()) {
+    return {};
+  }
+  batch.announced.emplace_back(queued.of, ranges_of(queued.runs, announced_behind, announced_ahead));
+  return {.announced = batch.announced.back().second};
+}
+
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
   round batch = begin_round(from, now_ms);
   batch.posted = std::exchange(from.posted, {});
@@ -105,18 +122,13 @@ lease_table::round lease_table::take_acks(group& from, millis now_ms) {
   batch.acks.reserve(from.acks.size());
   for (queued_acks& queued : from.acks) {
     const std::size_t index = batch.acks.size();
-    if (queued.beyond_horizon) {
-      if (const slot* held = resolve(queued.of);
-          !queued.runs.empty() && (held == nullptr || queued.runs.front().first < held->floor)) {
-        queued.floor = floor_below(queued.runs.front().first);
-      }
-      add_record(batch, queued.of, queued.key, {},
-                 {.receipt_floor = keeps_floors_() ? queued.floor : std::nullopt});
+    if (queued.needs_read) {
+      add_record(batch, queued.of, queued.key, {}, announce(batch, queued));
       batch.acks.emplace_back();
       batch.deferred.emplace(index, std::move(queued));
       batch.deferred_posted.insert(batch.posted.extract(index));
     } else {
-      add_record(batch, queued.of, queued.key, queued.runs);
+      add_record(batch, queued.of, queued.key, queued.runs, announce(batch, queued));
       batch.acks.push_back(std::move(queued.runs));
     }
   }
@@ -132,9 +144,6 @@ void lease_table::send_deferred(round& read) {
   for (auto& [index, queued] : std::exchange(read.deferred, {})) {
     if (auto posted = read.deferred_posted.extract(index)) {
       batch.posted[batch.acks.size()] = std::move(posted.mapped());
-    }
-    if (slot* held = resolve(queued.of); held != nullptr && queued.floor) {
-      held->floor = std::min(held->floor, *queued.floor);
     }
     add_record(batch, queued.of, queued.key, queued.runs);
     batch.acks.push_back(std::move(queued.runs));

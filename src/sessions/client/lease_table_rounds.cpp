@@ -7,6 +7,7 @@
 #include "sessions/edge_metrics.h"
 #include "sessions/model/emptied_mark.h"
 #include "sessions/model/receipt_horizon.h"
+#include "sessions/model/segment_ranges.h"
 #include "util/assert.h"
 #include "util/log.h"
 
@@ -365,6 +366,11 @@ void lease_table::extend(const round& batch) {
   for (const lease_ref ref : batch.described) {
     if (slot* held = resolve(ref)) {
       held->untold = {};
+    }
+  }
+  for (const auto& [ref, ranges] : batch.announced) {
+    if (slot* held = resolve(ref); held != nullptr && !held->ended) {
+      add_ranges(held->announced, ranges);
     }
   }
   for (const lease_ref ref : batch.leases) {

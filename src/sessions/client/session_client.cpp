@@ -20,35 +20,40 @@ void unite_with_answer(run_list& runs, const wire::answer& answer, bill_id bill)
 /// An end is reported once it is stored and the slower replicas have had time to answer.
 struct pending_end {
   std::function<void(std::optional<end_result>)> done;
-  segment_number floor = 0;
-  run_list runs;
+  bool all_announce = false;
+  record held;
   segment_number horizon = 0;
   std::optional<bool> stored;
   std::optional<bool> all_answered;
 
   void take(const wire::answer& answer) {
     for (record_reader reader(answer.records()); reader.next();) {
-      const record& held = reader.value();
       if (const auto* above = reader.mark() ? std::get_if<receipt_horizon>(&*reader.mark()) : nullptr) {
         horizon = std::max(horizon, above->segment);
       }
-      // Receipts from before an upgrade have no floor of their own.
-      floor = std::min({floor, held.control->receipt_floor.value_or(floor),
-                        held.runs.empty() ? floor : held.runs.front().first});
-      runs = united(united(runs, held.runs), held.control->delivered);
+      held.runs = united(held.runs, reader.value().runs);
+      held.control = control_ref(merged(*held.control, *reader.value().control));
     }
   }
 
+  /// What a replica that did not answer may hold. A receipt that was not announced is from before an upgrade,
+  /// and may be one of many.
+  [[nodiscard]] segment_ranges unheard() const {
+    segment_ranges possible = all_announce && covers(held.control->announced, held.runs)
+                                  ? held.control->announced
+                                  : segment_ranges{{0, horizon}};
+    std::erase_if(possible, [this](const segment_range& each) { return each.first >= horizon; });
+    if (!possible.empty()) {
+      possible.back().last = std::min(possible.back().last, horizon - 1);
+    }
+    return possible;
+  }
+
   [[nodiscard]] end_result result(bool heard_all) const {
-    segment_ranges held;
-    for (const run& each : runs) {
-      held.push_back({each.first, each.last});
+    end_result ended{earned_by(held)};
+    if (!heard_all) {
+      add_ranges(ended.earned, unheard());
     }
-    if (!heard_all && horizon > floor) {
-      held.push_back({floor, horizon - 1});
-    }
-    end_result ended;
-    add_ranges(ended.earned, held);
     return ended;
   }
 
@@ -71,9 +76,9 @@ class posting : public std::enable_shared_from_this<posting> {
         seen_(std::move(seen)),
         done_(std::move(done)) {}
 
-  void start(bool was_sent, bool keeps_floors) {
+  void start(bool was_sent, bool announces) {
     was_sent_ = was_sent;
-    keeps_floors_ = keeps_floors;
+    announces_ = announces;
     read({.on_read = then([](posting& self) {
             const bool in_time =
                 std::ranges::all_of(self.seen_, std::bind_front(&posting::is_before_end, &self));
@@ -91,6 +96,14 @@ class posting : public std::enable_shared_from_this<posting> {
 
   [[nodiscard]] bool is_before_end(const impression& seen) const { return seen.segment < ended_from_; }
 
+  [[nodiscard]] run_list runs_of_seen() const {
+    run_list runs;
+    for (const impression& each : seen_) {
+      insert(runs, each);
+    }
+    return runs;
+  }
+
   [[nodiscard]] wire::batch write_of(run_list runs) const {
     // The URL of an ended session must not bring back a member who has been erased.
     const viewer_profile told = ended_from_ == never_ended ? viewer_ : viewer_profile{};
@@ -102,10 +115,7 @@ class posting : public std::enable_shared_from_this<posting> {
   }
 
   void read(call_handlers handlers) {
-    session_control told;
-    if (keeps_floors_ && !seen_.empty()) {
-      told.receipt_floor = std::ranges::min(seen_, {}, &impression::segment).segment;
-    }
+    session_control told{.announced = announces_ ? ranges_of(runs_of_seen()) : segment_ranges{}};
     wire::batch batch = batch_of(session_.match, session_.session, {.control = control_ref(std::move(told))});
     if (!seen_.empty()) {
       pack_mark(*batch.mutable_records(),
@@ -143,11 +153,7 @@ class posting : public std::enable_shared_from_this<posting> {
 
   void write(void (posting::*if_refused)()) {
     was_sent_ = true;
-    run_list runs;
-    for (const impression& each : seen_) {
-      insert(runs, each);
-    }
-    wire::batch batch = write_of(std::move(runs));
+    wire::batch batch = write_of(runs_of_seen());
     batch.set_from_viewers(true);
     const auto refused = std::make_shared<bool>(false);
     const auto confirm = then([](posting& self) { self.done_({outcome::confirmed, self.seen_}); });
@@ -167,7 +173,7 @@ class posting : public std::enable_shared_from_this<posting> {
   receipts_callback done_;
   segment_number ended_from_ = never_ended;
   run_list held_;
-  bool keeps_floors_ = false;
+  bool announces_ = false;
   bool was_sent_ = false;
   bool may_count_ = false;  // a silent replica may have taken them
 };
@@ -202,8 +208,7 @@ void session_client::read(const session_claims& session, preferences_callback do
 
 void session_client::record(const session_claims& session, const viewer_profile& viewer,
                             const std::vector<impression>& seen, bool was_sent, receipts_callback done) {
-  std::make_shared<posting>(quorum_, session, viewer, seen, std::move(done))
-      ->start(was_sent, keeps_floors_());
+  std::make_shared<posting>(quorum_, session, viewer, seen, std::move(done))->start(was_sent, announces_());
 }
 
 void session_client::end(match_id match, session_id session, segment_number from,
@@ -212,7 +217,7 @@ void session_client::end(match_id match, session_id session, segment_number from
   pack_mark(*batch.mutable_records(), receipt_horizon{});
   batch.set_query(wire::whole_records);
   batch.set_flush(wire::flush_soon);
-  const auto pending = std::make_shared<pending_end>(std::move(done), keeps_floors_() ? never_ended : 0);
+  const auto pending = std::make_shared<pending_end>(std::move(done), announces_());
   const auto note = [pending](std::optional<bool> pending_end::* step) {
     return [pending, step](bool success) {
       (*pending).*step = success;

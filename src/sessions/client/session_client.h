@@ -11,10 +11,10 @@ namespace touchline::sessions {
 /// The methods are those of `session_store` and `accounts`.
 class session_client {
  public:
-  /// `keeps_floors` says whether every node does (model/receipt_horizon.h).
+  /// `announces` says whether every node does (model/receipt_horizon.h).
   explicit session_client(
-      quorum_client& quorum, std::function<bool()> keeps_floors = [] { return false; })
-      : quorum_(quorum), keeps_floors_(std::move(keeps_floors)) {}
+      quorum_client& quorum, std::function<bool()> announces = [] { return false; })
+      : quorum_(quorum), announces_(std::move(announces)) {}
 
   void read(const session_claims& session, preferences_callback done);
   /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
@@ -29,7 +29,7 @@ class session_client {
 
  private:
   quorum_client& quorum_;
-  std::function<bool()> keeps_floors_;
+  std::function<bool()> announces_;
 };
 
 }  // namespace touchline::sessions

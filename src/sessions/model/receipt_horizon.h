@@ -4,8 +4,9 @@
 // and has been told of a *horizon* above the receipt's segment. An end is stored at a majority, which meets
 // that quorum. So either the sender hears of the end, or whoever ends the session hears of the horizon.
 //
-// There is one for each partition, and the highest wins. In the same way each session has a *floor*, at or
-// below all of its receipts, and the lowest wins. A session with no floor has sent none.
+// There is one for each partition, and the highest wins. In the same way the quorum has been told of a range
+// of segments that holds the receipt's. These *announced* ranges are the session's own, and merge by union.
+// So a silent replica can hold only receipts that are both announced and below the horizon.
 #pragma once
 
 #include <algorithm>
@@ -35,10 +36,12 @@ inline segment_number horizon_above(segment_number segment, millis segment_ms) {
   return segment + 1 + static_cast<segment_number>(horizon_reach_ms / segment_ms);
 }
 
+/// An announcement changes a session's record, which costs far more than a receipt, so it reaches ahead. A
+/// session that replaces this one may have to forgo all that it reaches.
+constexpr segment_number announced_ahead = 16;
 /// A player acknowledges its first segments in any order.
-inline segment_number floor_below(segment_number segment) {
-  constexpr segment_number reach = 5;
-  return segment - std::min(segment, reach);
-}
+constexpr segment_number announced_behind = 5;
+/// The next is made while this many segments are left, so that no receipt of steady play waits for it.
+constexpr segment_number announced_spare = 4;
 
 }  // namespace touchline::sessions

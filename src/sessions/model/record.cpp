@@ -4,6 +4,7 @@
 #include <limits>
 #include <tuple>
 
+#include "sessions/model/segment_ranges.h"
 #include "util/assert.h"
 
 namespace touchline::sessions {
@@ -101,6 +102,10 @@ run_list runs_without(std::span<const run> runs, std::span<const run> others) {
     }
   }
   return left;
+}
+
+segment_ranges earned_by(const record& session) {
+  return ranges_of(united(session.runs, session.control->delivered));
 }
 
 std::vector<impression_run> runs_by_sponsor(std::span<const run> runs) {

@@ -68,6 +68,8 @@ void insert(run_list& runs, const impression& seen);
 run_list runs_before(std::span<const run> runs, segment_number end);
 /// The part of the list that `others` does not cover.
 run_list runs_without(std::span<const run> runs, std::span<const run> others);
+/// The segments that were acknowledged or delivered.
+segment_ranges earned_by(const record& session);
 /// Joins the runs that differ only in version.
 std::vector<impression_run> runs_by_sponsor(std::span<const run> runs);
 

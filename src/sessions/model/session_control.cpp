@@ -4,6 +4,7 @@
 
 #include "sessions/model/audience_codec.h"
 #include "sessions/model/record.h"
+#include "sessions/model/segment_ranges.h"
 #include "sessions/sessions.pb.h"
 
 namespace touchline::sessions {
@@ -69,8 +70,8 @@ session_control merged(session_control a, const session_control& b) {
   if (b.billed.bill > a.billed.bill) {
     a.billed = b.billed;
   }
-  if (b.receipt_floor) {
-    a.receipt_floor = std::min(a.receipt_floor.value_or(*b.receipt_floor), *b.receipt_floor);
+  if (!b.announced.empty()) {
+    add_ranges(a.announced, b.announced);
   }
   a.viewer = merged(a.viewer, b.viewer);
   a.ads = std::max(a.ads, b.ads);
@@ -112,9 +113,7 @@ std::string encode(const session_control& control) {
   }
   message.set_promised_ballot(control.promised_ballot);
   message.set_ad_readers(control.ad_readers);
-  if (control.receipt_floor) {
-    message.set_receipt_floor(*control.receipt_floor);
-  }
+  write_ranges(control.announced, *message.mutable_announced());
   return message.SerializeAsString();
 }
 
@@ -135,9 +134,7 @@ bool decode(std::string_view bytes, session_control& out) {
   }
   out.promised_ballot = message.promised_ballot();
   out.ad_readers = message.ad_readers();
-  if (message.has_receipt_floor()) {
-    out.receipt_floor = message.receipt_floor();
-  }
+  out.announced = read_ranges(message.announced());
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

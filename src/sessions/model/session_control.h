@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -64,13 +63,13 @@ struct session_control {
   ad_decision ads;
   std::int64_t promised_ballot = 0;  // 0 unless it is above the decision's
   std::uint32_t ad_readers = 0;
-  std::optional<segment_number> receipt_floor;  // see receipt_horizon.h
+  segment_ranges announced;  // see receipt_horizon.h
 
   [[nodiscard]] std::int64_t highest_ballot() const { return std::max(ads.ballot, promised_ballot); }
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
-           ads == ad_decision{} && promised_ballot == 0 && ad_readers == 0 && !receipt_floor &&
+           ads == ad_decision{} && promised_ballot == 0 && ad_readers == 0 && announced.empty() &&
            viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.

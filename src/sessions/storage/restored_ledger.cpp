@@ -1,6 +1,8 @@
 #include "sessions/storage/restored_ledger.h"
 
+#include "sessions/model/member_layout.h"
 #include "sessions/model/record_codec.h"
+#include "sessions/model/segment_ranges.h"
 #include "sessions/storage/disk_keys.h"
 #include "sessions/storage/partition.h"
 
@@ -8,13 +10,78 @@ namespace touchline::sessions {
 namespace {
 
 using action = store::edit::action;
+using erasure_test = std::function<bool(member_id)>;
 
-void forget_in(partition& contents, segment_number next_segment,
-               const std::function<bool(member_id)>& is_erased) {
+/// Every partition of the ledger, with its rows of the log.
+std::map<partition_id, std::vector<std::string>> logs_in(store::sqlite_file& ledger) {
+  std::map<partition_id, std::vector<std::string>> logs;
+  for (const store::item& each : ledger.read(disk_keys::make(disk_keys::snapshot), store::fetch::keys)) {
+    logs.try_emplace(disk_keys::partition_of(each.key));
+  }
+  for (store::item& each : ledger.read(disk_keys::make(disk_keys::log), store::fetch::values)) {
+    logs[disk_keys::partition_of(each.key)].push_back(std::move(each.value));
+  }
+  return logs;
+}
+
+std::string snapshot_key(const partition_id& name) {
+  return disk_keys::make(disk_keys::snapshot, name.first, name.second);
+}
+
+partition load(store::sqlite_file& ledger, const partition_id& name, const std::vector<std::string>& log) {
+  partition contents;
+  for (const store::item& snapshot : ledger.read(snapshot_key(name), store::fetch::values)) {
+    contents.merge(snapshot.value);
+  }
+  for (const std::string& records : log) {
+    contents.merge(records);
+  }
+  return contents;
+}
+
+void add_session(match_earnings& match, const session_key& key, const record& held) {
+  match_earnings::earner& session = match.sessions[key];
+  add_ranges(session.earned, earned_by(held));
+  if (const member_id viewer = held.control->viewer.known_member(); viewer != 0) {
+    session.member = viewer;
+  }
+  if (session.member != 0) {
+    match_earnings::earner& member = match.members[{member_record_number(session.member)}];
+    member.member = session.member;
+    add_ranges(member.earned, session.earned);
+  }
+}
+
+/// What the member's record gains in place of its open sessions.
+member_sessions claims_of(const session_key& key, const member_sessions& held, const match_earnings& match,
+                          const erasure_test& is_erased) {
+  member_sessions gained{.erased = held.erased};
+  if (const auto found = match.members.find(key); found != match.members.end()) {
+    if (is_erased(found->second.member)) {
+      gained.erased.time_ms += held.open.empty() && held.claimed.empty() ? 0 : 1;  // which empties the record
+      return gained;
+    }
+    gained.claimed = found->second.earned;
+  }
+  for (const member_session& each : held.open) {
+    if (const auto found = match.sessions.find(session_key::of(each.session));
+        found != match.sessions.end()) {
+      add_ranges(gained.claimed, found->second.earned);
+    }
+  }
+  return gained;
+}
+
+void forget_in(partition& contents, const match_earnings* earnings, segment_number next_segment,
+               const erasure_test& is_erased) {
   const std::string held = contents.pack_all();
   std::string removals;
   for (record_reader reader(held); reader.next();) {
-    if (const std::optional<member_update>& member = reader.member(); member && !member->added.open.empty()) {
+    const std::optional<member_update>& member = reader.member();
+    if (member && earnings != nullptr) {
+      pack_member(removals, reader.key(), claims_of(reader.key(), member->added, *earnings, is_erased),
+                  member->added.open);
+    } else if (member && !member->added.open.empty()) {
       pack_member(removals, reader.key(), {.first_unclaimed = next_segment, .erased = member->added.erased},
                   member->added.open);
     } else if (const member_id viewer = reader.value().control->viewer.known_member();
@@ -27,31 +94,31 @@ void forget_in(partition& contents, segment_number next_segment,
 
 }  // namespace
 
-void forget_members(store::sqlite_file& ledger, const std::map<match_id, segment_number>& next_segments,
+void add_earnings(store::sqlite_file& ledger, backup_earnings& earnings) {
+  for (const auto& [name, log] : logs_in(ledger)) {
+    const auto match = earnings.find(name.second);
+    const std::string held = match != earnings.end() ? load(ledger, name, log).pack_all() : "";
+    for (record_reader reader(held); reader.next();) {
+      if (!reader.value().empty()) {
+        add_session(match->second, reader.key(), reader.value());
+      }
+    }
+  }
+}
+
+void forget_members(store::sqlite_file& ledger, const backup_earnings& earnings,
+                    const std::map<match_id, segment_number>& next_segments,
                     const std::function<bool(member_id, match_id)>& is_erased) {
-  std::map<partition_id, std::vector<std::string>> logs;
-  for (const store::item& each : ledger.read(disk_keys::make(disk_keys::snapshot), store::fetch::keys)) {
-    logs.try_emplace(disk_keys::partition_of(each.key));
-  }
-  for (store::item& each : ledger.read(disk_keys::make(disk_keys::log), store::fetch::values)) {
-    logs[disk_keys::partition_of(each.key)].push_back(std::move(each.value));
-  }
-  for (const auto& [name, log] : logs) {
+  for (const auto& [name, log] : logs_in(ledger)) {
     const auto [shard, match] = name;
-    const std::string snapshot_key = disk_keys::make(disk_keys::snapshot, shard, match);
-    partition contents;
-    for (const store::item& snapshot : ledger.read(snapshot_key, store::fetch::values)) {
-      contents.merge(snapshot.value);
-    }
-    for (const std::string& records : log) {
-      contents.merge(records);
-    }
-    forget_in(contents, next_segments.contains(match) ? next_segments.at(match) : 0,
+    partition contents = load(ledger, name, log);
+    forget_in(contents, earnings.contains(match) ? &earnings.at(match) : nullptr,
+              next_segments.contains(match) ? next_segments.at(match) : 0,
               [&, id = match](member_id member) { return is_erased(member, id); });
     wire::summary brief = contents.summary();
     brief.clear_buckets();
     ledger.commit(std::vector<store::edit>{
-        {action::put, snapshot_key, contents.pack_all()},
+        {action::put, snapshot_key(name), contents.pack_all()},
         {action::put, disk_keys::make(disk_keys::summary, shard, match), brief.SerializeAsString()}});
   }
   ledger.commit(std::vector<store::edit>{{action::erase_prefix, disk_keys::make(disk_keys::log)}});
