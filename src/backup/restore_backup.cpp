@@ -214,8 +214,9 @@ cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scr
 sessions::backup_earnings earnings_in(const backup_folder& from, const store_contents& store,
                                       const fs::path& scratch) {
   sessions::backup_earnings earnings;
-  for (const match_id match : rewinding_matches_in(store.keys)) {
-    earnings.try_emplace(match);
+  const int shard_count = map_in(store.keys).shards_size();
+  for (const model::match_info& match : rewinding_matches_in(store.keys)) {
+    earnings[match.id()].layout = sessions::member_layout::of(match).or_present(shard_count);
   }
   const auto add = [&](const std::string& edge) {
     return store.edges.contains(edge) && read_ledger(from, edge, scratch, [&](store::sqlite_file& ledger) {

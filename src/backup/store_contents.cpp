@@ -48,11 +48,11 @@ std::set<match_id> final_matches_in(const origin::stored_keys& keys) {
   return found;
 }
 
-std::set<match_id> rewinding_matches_in(const origin::stored_keys& keys) {
-  std::set<match_id> found;
+std::vector<model::match_info> rewinding_matches_in(const origin::stored_keys& keys) {
+  std::vector<model::match_info> found;
   for (const auto& [id, match] : matches_in(keys)) {
     if (model::has_archive(match.video().info()) && !match.video().has_final_totals()) {
-      found.insert(id);
+      found.push_back(match.video().info());
     }
   }
   return found;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/map.pb.h"
+#include "model/match.pb.h"
 #include "model/types.h"
 #include "origin/etcd/store_loader.h"
 
@@ -17,7 +18,7 @@ namespace touchline::backup {
 cluster::cluster_map map_in(const origin::stored_keys& keys);
 std::set<match_id> final_matches_in(const origin::stored_keys& keys);
 /// Those that can be rewound, and whose totals are not final.
-std::set<match_id> rewinding_matches_in(const origin::stored_keys& keys);
+std::vector<model::match_info> rewinding_matches_in(const origin::stored_keys& keys);
 std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys);
 /// The keys between two others.
 struct key_gap {

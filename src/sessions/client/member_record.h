@@ -12,7 +12,7 @@ namespace touchline::sessions {
 
 /// Where a member's record lies, as if it were a session's.
 inline session_id address_of(member_id member, const member_layout& layout) {
-  return {.shard = layout.shard_at(util::stable_hash(member, 0)), .random = member_record_number(member)};
+  return {.shard = layout.shard_at(util::stable_hash(member, 0)), .random = util::stable_hash(member, 1)};
 }
 
 /// Merges the update, and asks for the whole record.

@@ -10,18 +10,12 @@
 
 #include "model/match.pb.h"
 #include "model/types.h"
-#include "util/bytes.h"
 
 namespace touchline::sessions {
 
 constexpr std::uint32_t min_member_shards = 64;
 /// One for every four machines, which have four shards each. A machine then keeps about one of them.
 constexpr std::uint32_t shards_per_member_shard = 16;
-
-/// Stands for a session's random number in the key of the member's record.
-inline std::uint64_t member_record_number(member_id member) {
-  return util::stable_hash(member, 1);
-}
 
 struct member_layout {
   std::uint32_t shard_count = 0;    // 0 for a match that is too old to say

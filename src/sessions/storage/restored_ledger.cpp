@@ -1,6 +1,6 @@
 #include "sessions/storage/restored_ledger.h"
 
-#include "sessions/model/member_layout.h"
+#include "sessions/client/member_record.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/model/segment_ranges.h"
 #include "sessions/storage/disk_keys.h"
@@ -46,7 +46,7 @@ void add_session(match_earnings& match, const session_key& key, const record& he
     session.member = viewer;
   }
   if (session.member != 0) {
-    match_earnings::earner& member = match.members[{member_record_number(session.member)}];
+    match_earnings::earner& member = match.members[session_key::of(address_of(session.member, match.layout))];
     member.member = session.member;
     add_ranges(member.earned, session.earned);
   }
@@ -70,6 +70,18 @@ member_sessions claims_of(const session_key& key, const member_sessions& held, c
     }
   }
   return gained;
+}
+
+/// Of the members who first joined after their own shard had been copied.
+void add_missing_members(partition& contents, shard_id shard, const match_earnings& match,
+                         const erasure_test& is_erased) {
+  std::string added;
+  for (const auto& [key, each] : match.members) {
+    if (address_of(each.member, match.layout).shard == shard && !is_erased(each.member)) {
+      pack_member(added, key, {.claimed = each.earned});
+    }
+  }
+  contents.merge(added);
 }
 
 void forget_in(partition& contents, const match_earnings* earnings, segment_number next_segment,
@@ -112,9 +124,12 @@ void forget_members(store::sqlite_file& ledger, const backup_earnings& earnings,
   for (const auto& [name, log] : logs_in(ledger)) {
     const auto [shard, match] = name;
     partition contents = load(ledger, name, log);
-    forget_in(contents, earnings.contains(match) ? &earnings.at(match) : nullptr,
-              next_segments.contains(match) ? next_segments.at(match) : 0,
-              [&, id = match](member_id member) { return is_erased(member, id); });
+    const match_earnings* earned = earnings.contains(match) ? &earnings.at(match) : nullptr;
+    const erasure_test is_erased_here = [&, id = match](member_id member) { return is_erased(member, id); };
+    forget_in(contents, earned, next_segments.contains(match) ? next_segments.at(match) : 0, is_erased_here);
+    if (earned != nullptr) {
+      add_missing_members(contents, shard, *earned, is_erased_here);
+    }
     wire::summary brief = contents.summary();
     brief.clear_buckets();
     ledger.commit(std::vector<store::edit>{

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "model/types.h"
+#include "sessions/model/member_layout.h"
 #include "sessions/model/record.h"
 #include "store/sqlite_file.h"
 
@@ -22,8 +23,9 @@ struct match_earnings {
     member_id member = 0;
     segment_ranges earned;
   };
+  member_layout layout;
   absl::flat_hash_map<session_key, earner> sessions;
-  /// By the key of the member's record. The backup may have copied that before a session joined.
+  /// By the key of the member's record. The backup may have copied its shard before a session joined.
   absl::flat_hash_map<session_key, earner> members;
 };
 using backup_earnings = std::map<match_id, match_earnings>;
