@@ -14,6 +14,6 @@ A horizon for each session would have changed every record in every round. A flo
 
 **Wrong at first.** The floor was the first receipt's own segment. A slightly older receipt then waited for a read, and was dropped if the session had just ended.
 
-**What remains.** Segments that the ended session skipped above its floor are still given up, and so are all earlier ones after a restore.
+**Since then.** Segments that the ended session had skipped above its floor were still given up, so [announced ranges](replacing-session-earned-nothing-by-rewinding.md#with-a-replica-silent) have replaced the floor.
 
 **Tests.** `MemberLimit.WithAReplicaSilentAJoinThatTimedOutFiveTimesEarnsAtOnce` and `WithAReplicaSilentARewindingJoinEarnsWhatCameBeforeTheEndedSessionBegan`.
