@@ -121,7 +121,7 @@ TEST_P(restless_crowd, three_times_too_large_keeps_its_longest_watching_viewers_
 TEST(restless_crowd_too_large, known_issue_a_stock_player_that_has_nearly_caught_up_can_leave_its_seat) {
   constexpr std::uint32_t fitting = 4 * story::fit_each;
   std::uint64_t first_late = fitting;
-  for (std::uint64_t seed = 7; seed <= 40 && first_late >= fitting; ++seed) {
+  for (std::uint64_t seed = 47; seed <= 80 && first_late >= fitting; ++seed) {
     story day(seed);
     day.add_ad(story::full_bytes);
     day.admit_three_times_too_many(fitting);
