@@ -212,7 +212,12 @@ cluster::store_id store_copied_in(const backup_folder& from, const fs::path& scr
 
 /// Of no match, unless every ledger can be read: another host may have an intact copy, and restore it.
 sessions::backup_earnings earnings_in(const backup_folder& from, const store_contents& store,
-                                      const fs::path& scratch) {
+                                      const std::vector<const cluster::node_settings*>& nodes) {
+  const auto keeper = std::ranges::find(nodes, cluster::process_role::edge, &cluster::node_settings::role);
+  if (keeper == nodes.end()) {
+    return {};
+  }
+  const fs::path scratch = (*keeper)->data_dir / scratch_ledger;
   sessions::backup_earnings earnings;
   const int shard_count = map_in(store.keys).shards_size();
   for (const model::match_info& match : rewinding_matches_in(store.keys)) {
@@ -354,11 +359,7 @@ cluster::list_verdict restore_backup(const fs::path& folder, const std::vector<c
   for (const cluster::node_settings* node : with_data) {
     require_unused(*node, owner, store, attempt);
   }
-  if (const auto edge =
-          std::ranges::find(with_data, cluster::process_role::edge, &cluster::node_settings::role);
-      edge != with_data.end()) {
-    store.earnings = earnings_in(from, store, (*edge)->data_dir / scratch_ledger);
-  }
+  store.earnings = earnings_in(from, store, with_data);
   for (const cluster::node_settings* node : with_data) {
     if (const std::optional<fs::path> written = cluster::place_of(node->data_dir, owner); !written) {
       cluster::add_set_aside(node->data_dir, owner,
