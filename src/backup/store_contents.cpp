@@ -48,6 +48,16 @@ std::set<match_id> final_matches_in(const origin::stored_keys& keys) {
   return found;
 }
 
+std::vector<model::match_info> rewinding_matches_in(const origin::stored_keys& keys) {
+  std::vector<model::match_info> found;
+  for (const auto& [id, match] : matches_in(keys)) {
+    if (model::has_archive(match.video().info()) && !match.video().has_final_totals()) {
+      found.push_back(match.video().info());
+    }
+  }
+  return found;
+}
+
 std::map<match_id, segment_number> next_segments_in(const origin::stored_keys& keys) {
   std::map<match_id, segment_number> found;
   for (const auto& [id, match] : matches_in(keys)) {
