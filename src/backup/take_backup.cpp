@@ -56,6 +56,7 @@ std::string layout_of(cluster::cluster_map map) {
   map.clear_epoch();
   map.clear_revocations();
   map.clear_revocation_pages();
+  map.clear_taken_pages();
   map.clear_revoked_sessions();
   map.clear_awaited_revocations();
   map.clear_doubted_before_epoch();

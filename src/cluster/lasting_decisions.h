@@ -18,5 +18,7 @@ bool is_erased(const map_view& view, member_id member, match_id match, const ses
 
 /// It covers the edge's host, so the name is free on a host that the operator gives it anew.
 member_id removal_key(const node_entry& edge);
+/// The same for every host that the map knows it to have had, since old settings and backups name those.
+std::vector<member_id> removal_keys(const node_entry& edge);
 
 }  // namespace touchline::cluster

@@ -63,14 +63,20 @@ bool has_left(const node_entry& node, const node_entry& listed) {
          std::ranges::count(node.former_addresses(), addresses_of(listed)) > 0;
 }
 
+std::vector<std::string> former_peer_addresses(const node_entry& node) {
+  std::vector<std::string> addresses;
+  for (const std::string& both : node.former_addresses()) {
+    addresses.push_back(both.substr(0, both.find(' ')));
+  }
+  return addresses;
+}
+
 bool is_former_address(const map_view& view, node_id peer, std::uint64_t address) {
   if (!view.knows(peer) || view.node(peer).role() != edge) {
     return false;
   }
-  const auto matches = [address](std::string_view listed) {
-    return rpc::address_hash(listed.substr(0, listed.find(' '))) == address;
-  };
-  return std::ranges::any_of(view.node(peer).former_addresses(), matches) &&
+  const auto matches = [address](std::string_view listed) { return rpc::address_hash(listed) == address; };
+  return std::ranges::any_of(former_peer_addresses(view.node(peer)), matches) &&
          !matches(view.node(peer).peer_address());
 }
 

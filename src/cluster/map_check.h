@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "cluster/map_view.h"
 
@@ -12,6 +13,8 @@ std::string why_unusable(const cluster_map& map, const map_view& view);
 
 /// Settings list the node at an address from which it has moved.
 bool has_left(const node_entry& node, const node_entry& listed);
+
+std::vector<std::string> former_peer_addresses(const node_entry& node);
 
 /// The map has moved this edge away from the peer address with this `rpc::address_hash`. Origins are left
 /// out: an edge's map may be out of date, and it is they who must then reach it with a newer one.

@@ -39,11 +39,17 @@ void revocation_pages::add(shared_bytes bytes) {
     return;
   }
   held_.emplace(id, std::move(bytes));
+  const auto place = static_cast<std::uint32_t>(ids_.size());
+  ids_.push_back(id);
   for (const revocation& entry : page.entries()) {
     const member_standing given = member_standing::of(entry);
-    if (member_standing& known = standings_.try_emplace(entry.member(), given).first->second;
-        known.changed_ms < given.changed_ms) {
-      known = given;
+    const paged_entry copy{given.changed_ms, static_cast<std::uint32_t>(given.epoch), place, given.revoked};
+    const auto [known, is_first] = latest_.try_emplace(entry.member(), copy);
+    if (known->second.changed_ms < copy.changed_ms) {
+      known->second = copy;
+      repeats_.erase(entry.member());
+    } else if (!is_first && known->second.changed_ms == copy.changed_ms) {
+      repeats_.emplace(entry.member(), copy);
     }
     newest_ms_ = std::max(newest_ms_, given.changed_ms);
     newest_epoch_ = std::max(newest_epoch_, entry.epoch());
@@ -73,8 +79,22 @@ std::vector<page_id> revocation_pages::unnamed_by(const cluster_map& map) const 
 }
 
 std::optional<member_standing> revocation_pages::standing_of(std::uint64_t member) const {
-  const auto found = standings_.find(member);
-  return found != standings_.end() ? std::optional(found->second) : std::nullopt;
+  const auto found = latest_.find(member);
+  if (found == latest_.end()) {
+    return std::nullopt;
+  }
+  return member_standing{found->second.changed_ms, found->second.epoch, found->second.revoked};
+}
+
+std::vector<std::pair<page_id, std::uint64_t>> revocation_pages::copies_of(std::uint64_t member) const {
+  std::vector<std::pair<page_id, std::uint64_t>> copies;
+  if (const auto found = latest_.find(member); found != latest_.end()) {
+    copies.emplace_back(ids_[found->second.page], found->second.epoch);
+  }
+  for (auto [repeat, end] = repeats_.equal_range(member); repeat != end; ++repeat) {
+    copies.emplace_back(ids_[repeat->second.page], repeat->second.epoch);
+  }
+  return copies;
 }
 
 }  // namespace touchline::cluster

@@ -9,6 +9,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/map.pb.h"
@@ -53,12 +54,23 @@ class revocation_pages {
   [[nodiscard]] std::vector<page_id> unnamed_by(const cluster_map& map) const;
 
   [[nodiscard]] std::optional<member_standing> standing_of(std::uint64_t member) const;
+  /// The pages that have that entry, each with the epoch that it gives. Several stores may have paged it.
+  [[nodiscard]] std::vector<std::pair<page_id, std::uint64_t>> copies_of(std::uint64_t member) const;
   [[nodiscard]] millis newest_ms() const { return newest_ms_; }
   [[nodiscard]] std::uint64_t newest_epoch() const { return newest_epoch_; }
 
  private:
+  struct paged_entry {
+    millis changed_ms;
+    std::uint32_t epoch;      // as in a session's id
+    std::uint32_t page : 31;  // its place in `ids_`
+    bool revoked : 1;
+  };
+
   page_map held_;
-  absl::flat_hash_map<std::uint64_t, member_standing> standings_;
+  std::vector<page_id> ids_;
+  absl::flat_hash_map<std::uint64_t, paged_entry> latest_;
+  std::multimap<std::uint64_t, paged_entry> repeats_;  // of the entries in `latest_`
   millis newest_ms_ = 0;
   std::uint64_t newest_epoch_ = 0;
 };

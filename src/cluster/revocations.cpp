@@ -1,6 +1,7 @@
 #include "cluster/revocations.h"
 
 #include <algorithm>
+#include <limits>
 #include <vector>
 
 #include "util/bytes.h"
@@ -40,6 +41,28 @@ std::optional<member_standing> standing_of(const cluster_map& map, const revocat
   const revocation* listed = entry_of(map.revocations(), member);
   return listed != nullptr && (!paged || paged->changed_ms <= date_of(*listed)) ? member_standing::of(*listed)
                                                                                 : paged;
+}
+
+std::uint64_t listing_epoch(const cluster_map& map, const revocation_pages& pages, member_id member) {
+  const std::optional<member_standing> paged = pages.standing_of(member);
+  std::uint64_t first = std::numeric_limits<std::uint64_t>::max();
+  if (const revocation* listed = entry_of(map.revocations(), member); listed != nullptr) {
+    if (!paged || paged->changed_ms < date_of(*listed)) {
+      return listed->epoch();
+    }
+    if (paged->changed_ms == date_of(*listed)) {
+      first = listed->epoch();
+    }
+  }
+  for (const auto& [page, epoch] : pages.copies_of(member)) {
+    if (const auto taken = std::ranges::find(map.taken_pages(), page, &taken_page::id);
+        taken != map.taken_pages().end()) {
+      first = std::min(first, taken->epoch());
+    } else if (std::ranges::count(map.revocation_pages(), page) > 0) {
+      first = std::min(first, epoch);
+    }
+  }
+  return first;
 }
 
 bool is_revoked(const cluster_map& map, const revocation_pages& pages, member_id member) {
@@ -122,8 +145,23 @@ std::string move_to_page(cluster_map& next, const cluster_map& previous) {
   revocation_pages moved;
   moved.add(share(page));
   *next.mutable_revocations() = missing_from({}, moved, next.revocations());
-  next.add_revocation_pages(id_of_page(page));
+  const page_id id = id_of_page(page);
+  next.add_revocation_pages(id);
+  // The store that was backed up may have made the very same page, whose epochs are then this store's too.
+  auto& taken = *next.mutable_taken_pages();
+  if (const auto same = std::ranges::find(taken, id, &taken_page::id); same != taken.end()) {
+    taken.erase(same);
+  }
   return page;
+}
+
+void take_pages(cluster_map& map, const revocation_pages& pages) {
+  for (const page_id id : pages.unnamed_by(map)) {
+    map.add_revocation_pages(id);
+    taken_page& taken = *map.add_taken_pages();
+    taken.set_id(id);
+    taken.set_epoch(map.epoch() + 1);
+  }
 }
 
 revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch) {

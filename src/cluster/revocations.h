@@ -23,6 +23,9 @@ constexpr int max_revoked_sessions = 5000;
 
 std::optional<member_standing> standing_of(const cluster_map& map, const revocation_pages& pages,
                                            member_id member);
+/// The epoch at which this store first listed the member's latest entry, whichever store made it. It is above
+/// every epoch if the map has yet to list it.
+std::uint64_t listing_epoch(const cluster_map& map, const revocation_pages& pages, member_id member);
 /// A list of one entry, which is later than the member's last.
 revocation_list next_entry(const cluster_map& map, const revocation_pages& pages, member_id member,
                            bool revoked, millis now_ms);
@@ -56,6 +59,9 @@ revocation_result set_revoked(cluster_map& map, const revocation_pages& pages,
 /// Takes out of `next` the entries of next_page_of(`previous`) that it still has, and names that page, which
 /// is returned.
 std::string move_to_page(cluster_map& next, const cluster_map& previous);
+
+/// Names the pages that it lacks in the map that will have the next epoch.
+void take_pages(cluster_map& map, const revocation_pages& pages);
 
 /// Takes the entries that are newer than the list's, as of that epoch, and returns them.
 revocation_list merge_revocations(revocation_list& list, const revocation_list& others, std::uint64_t epoch);

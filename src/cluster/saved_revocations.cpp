@@ -262,8 +262,7 @@ void saved_revocations::hear(node_id from, const revocation_list& entries,
 }
 
 bool saved_revocations::restore_into(cluster_map& next, millis now_ms) {
-  // A page keeps the epochs of the store that made it. Sessions and requests from now on must come after
-  // those.
+  // A page keeps the epochs of the store that made it. Requests from now on must come after those.
   const bool skipped = next.epoch() < view_.pages().newest_epoch();
   next.set_epoch(std::max(next.epoch(), view_.pages().newest_epoch()));
   const bool merged =

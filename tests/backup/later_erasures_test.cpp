@@ -181,6 +181,7 @@ TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessio
   map.set_epoch(10);
   cluster::map_view view(0, map);
   cluster::saved_revocations saved(view, {.loaded = {.pages = {{cluster::id_of_page(page), share(page)}}}});
+  cluster::take_pages(map, view.pages());
   map.set_epoch(11);
   EXPECT_TRUE(saved.restore_into(map, 0));
   view.adopt(map);
@@ -189,6 +190,74 @@ TEST(later_erasures, one_that_comes_back_in_a_page_spares_the_members_new_sessio
   EXPECT_TRUE(cluster::is_erased(view, 7, 1, session));
   session.join_epoch = map.epoch();
   EXPECT_FALSE(cluster::is_erased(view, 7, 1, session));
+}
+
+/// A store's map at that epoch, which has listed the one erasure of alice since `listed`.
+cluster::cluster_map erased_at(std::uint64_t listed, std::uint64_t epoch) {
+  cluster::cluster_map map = first_backup();
+  map.set_epoch(epoch);
+  cluster::merge_revocations(*map.mutable_revocations(),
+                             cluster::next_entry({}, {}, cluster::erasure_key(alice), true, 5), listed);
+  return map;
+}
+
+/// Takes the view's pages into its next map, as an origin does, and perhaps makes one of the map's entries.
+void advance(cluster::map_view& view, bool makes_page = false) {
+  cluster::cluster_map next = view.map();
+  cluster::take_pages(next, view.pages());
+  next.set_epoch(next.epoch() + 1);
+  if (makes_page) {
+    cluster::move_to_page(next, view.map());
+  }
+  ASSERT_TRUE(view.adopt(next));
+}
+
+std::uint32_t first_named_epoch(const cluster::map_view& view) {
+  session_id session{};
+  while (session.join_epoch < 1000 && cluster::is_erased(view, alice, 1, session)) {
+    ++session.join_epoch;
+  }
+  return session.join_epoch;
+}
+
+TEST(later_erasures, one_in_another_stores_page_covers_the_sessions_from_before_the_map_took_it) {
+  for (const std::uint64_t elsewhere : {3, 500}) {
+    cluster::map_view view(0, first_backup());
+    view.add_page(share(cluster::next_page_of(erased_at(elsewhere, elsewhere))));
+    EXPECT_GT(first_named_epoch(view), 10);
+    advance(view);
+    advance(view);
+    EXPECT_EQ(first_named_epoch(view), 11) << elsewhere;
+  }
+}
+
+TEST(later_erasures, one_that_the_backup_has_keeps_its_epoch_whatever_pages_repeat_it) {
+  for (const std::uint64_t elsewhere : {3, 7, 500}) {
+    for (const bool is_paged_first : {false, true}) {
+      cluster::map_view view(0, erased_at(7, 10));
+      advance(view, is_paged_first);
+      view.add_page(share(cluster::next_page_of(erased_at(elsewhere, elsewhere))));
+      advance(view);
+      EXPECT_EQ(first_named_epoch(view), 7) << elsewhere;
+      advance(view, !is_paged_first);
+      EXPECT_EQ(first_named_epoch(view), 7) << elsewhere;
+    }
+  }
+}
+
+TEST(later_erasures, a_second_one_covers_the_sessions_since_the_first) {
+  cluster::map_view view(0, erased_at(7, 10));
+  view.add_page(share(cluster::next_page_of(erased_at(3, 3))));
+  advance(view, true);
+  cluster::cluster_map next = view.map();
+  next.set_epoch(20);
+  cluster::merge_revocations(*next.mutable_revocations(),
+                             cluster::next_entry(next, view.pages(), cluster::erasure_key(alice), true, 6),
+                             20);
+  view.adopt(next);
+  EXPECT_EQ(first_named_epoch(view), 20);
+  advance(view, true);
+  EXPECT_EQ(first_named_epoch(view), 20);
 }
 
 TEST(later_removals, one_holds_whatever_port_the_settings_give_the_edge) {

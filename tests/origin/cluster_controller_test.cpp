@@ -339,6 +339,7 @@ TEST_F(keeping_the_map, origins_with_empty_disks_read_the_pages_from_etcd_and_pu
   }
   const cluster::page_map at_an_edge = origins[0].view->pages().held();
   ASSERT_EQ(at_an_edge.size(), 20);
+  EXPECT_EQ(map().taken_pages_size(), 0);
 
   go_back_to(without_pages);
   world.run_for(1000);
@@ -350,6 +351,7 @@ TEST_F(keeping_the_map, origins_with_empty_disks_read_the_pages_from_etcd_and_pu
   go_back_to(testing::fake_etcd_data(data));
   world.run_for(1000);
   EXPECT_EQ(map().revocation_pages_size(), 20);
+  EXPECT_EQ(map().taken_pages_size(), 20);
   EXPECT_TRUE(all_refuse(1) && all_refuse(20'000));
   EXPECT_FALSE(all_refuse(20'001));
 }

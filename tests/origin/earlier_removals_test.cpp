@@ -1,8 +1,10 @@
 #include "origin/controller/earlier_removals.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/link_policy.h"
+#include "cluster/map_check.h"
 
 namespace touchline::origin {
 namespace {
@@ -43,6 +45,28 @@ class earlier_removals : public ::testing::Test {
     step();
   }
 
+  /// The settings, with edge 2 on the host of that number.
+  static cluster::cluster_map roster_at(int host) {
+    cluster::cluster_map roster = backed_up();
+    roster.mutable_nodes(2)->set_peer_address("host" + std::to_string(host) + ":1");
+    return roster;
+  }
+  void move_and_remove(int moves) {
+    step([&](cluster::cluster_map& next) {
+      *next.mutable_nodes() = roster_at(0).nodes();
+      for (int host = 1; host <= moves; ++host) {
+        cluster::set_addresses(next, roster_at(host));
+      }
+      next.mutable_nodes(2)->set_state(cluster::removed);
+    });
+  }
+  [[nodiscard]] bool is_admitted_in_a_new_store(int host) const {
+    cluster::cluster_map next = roster_at(host);
+    *next.mutable_revocations() = view.map().revocations();
+    keep_removals(next, cluster::map_view(0, next), is_intact, 0);
+    return cluster::is_admitted(cluster::map_view(0, next), 2);
+  }
+
   cluster::map_view view{0, backed_up()};
   bool others_have_copies = false;
   intact_test is_intact = [this](shard_id, node_id) { return others_have_copies; };
@@ -64,6 +88,20 @@ TEST_F(earlier_removals, are_lifted_only_by_an_undrain_that_names_the_edge) {
   undrain(map_scope::machine, "n3");
   EXPECT_TRUE(cluster::is_admitted(view, 3));
   EXPECT_EQ(view.node(3).state(), cluster::active);
+}
+
+TEST_F(earlier_removals, cover_the_hosts_that_the_edge_had_before) {
+  move_and_remove(2);
+  EXPECT_FALSE(is_admitted_in_a_new_store(0));
+  EXPECT_FALSE(is_admitted_in_a_new_store(1));
+  EXPECT_FALSE(is_admitted_in_a_new_store(2));
+  EXPECT_TRUE(is_admitted_in_a_new_store(3));
+}
+
+TEST_F(earlier_removals, known_issue_they_miss_a_host_that_the_edge_left_over_eight_moves_before) {
+  move_and_remove(9);
+  EXPECT_FALSE(is_admitted_in_a_new_store(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_admitted_in_a_new_store(0)), "");
 }
 
 TEST_F(earlier_removals, do_not_cover_a_new_host) {

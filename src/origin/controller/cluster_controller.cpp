@@ -139,9 +139,7 @@ void cluster_controller::propose(transaction& work) {
   if (next.epoch() == 0) {
     next.set_feature_floor(cluster::keyless_features);
   }
-  for (const cluster::page_id id : view_.pages().unnamed_by(next)) {
-    next.add_revocation_pages(id);
-  }
+  cluster::take_pages(next, view_.pages());
   if (roster_) {
     drop_new_origins(*roster_, next);
     cluster::readdress(next, *roster_);

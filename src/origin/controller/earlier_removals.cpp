@@ -7,6 +7,12 @@ namespace touchline::origin {
 bool keep_removals(cluster::cluster_map& next, const cluster::map_view& view, const intact_test& is_intact,
                    millis now_ms) {
   bool changed = false;
+  const auto is_listed = [&](member_id key) { return cluster::is_revoked(next, view.pages(), key); };
+  const auto enter = [&](member_id key, bool removed) {
+    cluster::merge_revocations(*next.mutable_revocations(),
+                               cluster::next_entry(next, view.pages(), key, removed, now_ms), next.epoch());
+    changed = true;
+  };
   std::vector<std::string> barred;
   for (node_id id = 0; std::cmp_less(id, next.nodes_size()); ++id) {
     cluster::node_entry& node = *next.mutable_nodes(static_cast<int>(id));
@@ -14,19 +20,20 @@ bool keep_removals(cluster::cluster_map& next, const cluster::map_view& view, co
       continue;
     }
     const member_id key = cluster::removal_key(node);
-    const bool listed = cluster::is_revoked(next, view.pages(), key);
-    const bool removed = node.state() == cluster::removed;
-    const bool released = view.knows(id) && view.node(id).barred() && !node.barred();
-    if (removed ? !listed : released) {
-      cluster::merge_revocations(*next.mutable_revocations(),
-                                 cluster::next_entry(next, view.pages(), key, removed, now_ms), next.epoch());
-      changed = true;
-    } else if (!removed && listed != node.barred()) {
-      node.set_barred(listed);
+    if (node.state() == cluster::removed) {
+      for (const member_id each : cluster::removal_keys(node)) {
+        if (!is_listed(each)) {
+          enter(each, true);
+        }
+      }
+    } else if (view.knows(id) && view.node(id).barred() && !node.barred()) {
+      enter(key, false);
+    } else if (is_listed(key) != node.barred()) {
+      node.set_barred(!node.barred());
       node.set_state(cluster::dead);
       node.clear_silent();
       changed = true;
-    } else if (!removed && listed) {
+    } else if (node.barred()) {
       barred.push_back(node.name());
     }
   }
