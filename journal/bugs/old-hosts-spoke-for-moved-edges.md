@@ -19,7 +19,7 @@
 **Wrong at first.** On real processes, an edge with stale settings was left with no link to one origin. When both ends dial at once, the lower id leaves the other's call unanswered, since its own will win. Its own was now refused, so the other's waited out the handshake's 30 s. A node whose call fails now hangs up on the call that it had left waiting.
 
 The tester of the fix, a model, then gave three edges DNS names in place of their addresses, and changed the map before their hosts' settings. Each edge refused the others' calls and called back, and was refused in turn.
-Every join got 503. Now an edge that names a former address itself refuses nobody, so it is as open to an old host as in 0.6.0. `LinkPolicy.TwoEdgesWhoseSettings…` holds that.
+Every join got 503. An edge that named a former address itself was then made to refuse nobody, which [lost impressions](stale-edge-heard-an-old-host.md). That entry has today's fix.
 
 **Cost.** A hello has 8 more bytes, which 0.6.0 ignores. An edge that moves back to a former address has no links until `touchline add`. An edge with stale settings waits for a call back on each new link. Nothing was timed.
 

@@ -1,16 +1,10 @@
 #include "cluster/link_policy.h"
 
-#include "cluster/map_check.h"
-
 namespace touchline::cluster {
 
 bool is_admitted(const map_view& view, node_id peer) {
   return peer == view.self() || !view.knows(peer) ||
          (view.node(peer).state() != removed && !view.node(peer).barred());
-}
-
-bool may_be_old_host(const map_view& view, std::uint64_t own_address, node_id peer, std::uint64_t address) {
-  return is_former_address(view, peer, address) && !is_former_address(view, view.self(), own_address);
 }
 
 bool may_send(const map_view& view, node_id peer, rpc::channel on) {

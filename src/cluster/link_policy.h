@@ -10,10 +10,6 @@ namespace touchline::cluster {
 /// yet may be newer than the map.
 bool is_admitted(const map_view& view, node_id peer);
 
-/// Whether a caller that names `address` is refused and called back. A node that names a former address
-/// itself refuses nobody, or two real edges whose settings are out of date would never answer each other.
-bool may_be_old_host(const map_view& view, std::uint64_t own_address, node_id peer, std::uint64_t address);
-
 bool may_send(const map_view& view, node_id peer, rpc::channel on);
 
 }  // namespace touchline::cluster

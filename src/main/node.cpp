@@ -9,6 +9,7 @@
 #include "cluster/data_folder.h"
 #include "cluster/features.h"
 #include "cluster/link_policy.h"
+#include "cluster/map_check.h"
 #include "cluster/node_context.h"
 #include "cluster/store_follower.h"
 #include "feed/subscriber/saved_feed.h"
@@ -56,7 +57,7 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
   };
   options.own_address =
       rpc::address_hash(settings.roster.nodes(static_cast<int>(settings.self)).peer_address());
-  options.has_left = std::bind_front(&cluster::may_be_old_host, std::cref(view), options.own_address);
+  options.has_left = std::bind_front(&cluster::is_former_address, std::cref(view));
   if (settings.emulate_distance) {
     options.delay_ms_to = [&view](node_id peer) { return view.knows(peer) ? one_way_ms(view, peer) : 0; };
   }

@@ -161,9 +161,9 @@ class mesh final : public transport, public mesh_connection::observer {
       reject(found, "wrong hello");
     } else if (theirs->from != found->identity->node) {
       reject(found, "its hello names another node than its key does");
-    } else if (context_.options.has_left(theirs->from, theirs->address)) {
+    } else if (link_to(theirs->from, theirs->on).may_be_old_host(*theirs)) {
+      link_to(theirs->from, theirs->on).call_back(from);  // in case only its settings are out of date
       reject(found, "it is node " + std::to_string(theirs->from) + " at an address which that node has left");
-      link_to(theirs->from, theirs->on).connect();  // in case only its settings are out of date
     } else if (link_to(theirs->from, theirs->on)
                    .adopt(found->connection, *theirs, found->identity->mesh_key_id)) {
       inbound_.erase(found);

@@ -18,6 +18,7 @@ namespace touchline::rpc {
 
 constexpr std::uint16_t wire_version = 1;
 constexpr std::uint8_t hello_kind = 0;
+constexpr std::uint8_t call_back_kind = 254;  // a hello that refuses the call, and says who will call back
 constexpr std::uint8_t goodbye_kind = 255;
 
 struct hello {

@@ -40,7 +40,7 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
   last_used_ms_ = mesh_.owner.now_ms();
   if (open_ && is_outdated(peer_hello_)) {
     fail(outdated, backoff_ms());
-  } else if (open_ && leads_to_old_host()) {
+  } else if (open_ && may_be_old_host(peer_hello_)) {
     fail(moved, 0);
   }
   const std::size_t size = total_size(parts);
@@ -191,7 +191,7 @@ void mesh_link::wait_for_slow_peer() {
                    [this] { fail("the handshake timed out", backoff_ms()); });
 }
 
-void mesh_link::send_hello(mesh_connection& to) {
+void mesh_link::send_hello(mesh_connection& to, std::uint8_t kind) {
   const hello ours{.on = lane_,
                    .from = mesh_.options.self,
                    .to = peer_,
@@ -200,7 +200,7 @@ void mesh_link::send_hello(mesh_connection& to) {
                    .store = mesh_.options.store,
                    .features = mesh_.options.features,
                    .address = mesh_.options.own_address};
-  to.send(hello_kind, {ours.bytes()});
+  to.send(kind, {ours.bytes()});
 }
 
 std::string mesh_link::refusal_of(const hello& theirs) const {
@@ -217,8 +217,15 @@ bool mesh_link::is_outdated(const hello& theirs) const {
   return (mesh_.options.required_features() & ~features) != 0;
 }
 
-bool mesh_link::leads_to_old_host() const {
-  return mesh_.options.has_left(peer_, peer_hello_.address) && mesh_.options.has_left(peer_, open_address_);
+bool mesh_link::may_be_old_host(const hello& theirs) const {
+  return mesh_.options.has_left(peer_, theirs.address) &&
+         (theirs.incarnation != answered_incarnation_ || mesh_.options.has_left(peer_, answered_address_));
+}
+
+void mesh_link::call_back(mesh_connection& refused) {
+  send_hello(refused, call_back_kind);
+  refused.flush();
+  connect();
 }
 
 bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
@@ -240,7 +247,6 @@ bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const 
   connection->hand_to(*this);
   send_hello(*connection);
   open_key_id_ = mesh_key_id;
-  open_address_ = theirs.address;
   establish(connection, theirs);
   return true;
 }
@@ -266,16 +272,23 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
 
 void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) {
   if (&from == attempt_.get()) {
-    const auto theirs = hello::parse(kind, bytes, mesh_.options.self);
-    const std::string refusal = theirs ? refusal_of(*theirs) : "it answered with the wrong hello";
-    if (theirs && refusal.empty()) {
+    const auto theirs = hello::parse(kind == call_back_kind ? hello_kind : kind, bytes, mesh_.options.self);
+    if (!theirs) {
+      fail("it answered with the wrong hello", backoff_ms());
+      return;
+    }
+    answered_address_ = dialled_address_;
+    answered_incarnation_ = theirs->incarnation;
+    const std::string refusal = kind == call_back_kind
+                                    ? "this node's settings have an address that it has left"
+                                    : refusal_of(*theirs);
+    if (refusal.empty()) {
       open_key_id_ = attempt_key_id_;
-      open_address_ = dialled_address_;
       establish(std::exchange(attempt_, nullptr), *theirs);
     } else {
       fail(refusal, backoff_ms());
     }
-  } else if (leads_to_old_host()) {
+  } else if (may_be_old_host(peer_hello_)) {
     fail(moved, 0);
   } else if (kind != goodbye_kind) {
     last_used_ms_ = mesh_.owner.now_ms();

@@ -43,8 +43,11 @@ class mesh_link final : public mesh_connection::observer {
 
   bool send(channel on, std::initializer_list<std::string_view> parts);
   void flush();
-  /// Dials, unless the link is open or is being opened.
-  void connect();
+  /// The caller names a former address, and is not the process that last answered at the peer's present one.
+  [[nodiscard]] bool may_be_old_host(const hello& theirs) const;
+  /// Tells such a caller which process it has reached, so that it takes the call back even if this node names
+  /// a former address too.
+  void call_back(mesh_connection& refused);
   /// The peer has dialled. False if this link would rather keep what it has.
   bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
              const std::string& mesh_key_id);
@@ -65,16 +68,16 @@ class mesh_link final : public mesh_connection::observer {
 
   /// Closes it, with whatever it had yet to deliver either way.
   void abandon(std::shared_ptr<mesh_connection>& connection);
+  /// Dials, unless the link is open or is being opened.
+  void connect();
   void dial();
   void start_handshake(io::unique_fd socket);
   void wait_for_slow_peer();
   void mark_unreachable(const std::string& cause);
-  void send_hello(mesh_connection& to);
+  void send_hello(mesh_connection& to, std::uint8_t kind = hello_kind);
   /// Empty if the two nodes may exchange messages.
   [[nodiscard]] std::string refusal_of(const hello& theirs) const;
   [[nodiscard]] bool is_outdated(const hello& theirs) const;
-  /// The peer has moved since the newest connection opened, and its old host is at the other end.
-  [[nodiscard]] bool leads_to_old_host() const;
   void establish(std::shared_ptr<mesh_connection> connection, const hello& theirs);
   void fail(const std::string& cause, millis retry_ms);
   [[nodiscard]] millis backoff_ms() const;
@@ -96,9 +99,10 @@ class mesh_link final : public mesh_connection::observer {
   std::string attempt_key_id_;
   std::string open_key_id_;
   std::uint64_t dialled_address_ = 0;
-  std::uint64_t open_address_ = 0;  // the one that was dialled, or else the one that the caller named
-  hello peer_hello_;                // on the newest connection that opened
-  util::timer dial_timer_;          // pending from the first dial until a connection opens
+  std::uint64_t answered_address_ = 0;      // of the last call that was answered, if only by a refusal
+  std::uint64_t answered_incarnation_ = 0;  // likewise
+  hello peer_hello_;                        // on the newest connection that opened
+  util::timer dial_timer_;                  // pending from the first dial until a connection opens
   int failures_ = 0;
   millis last_used_ms_;
 

@@ -28,20 +28,6 @@ TEST(LinkPolicy, OnlyAnOriginSpeaksForAnOriginAndARemovedMachineIsShutOut) {
   EXPECT_TRUE(is_admitted(view, unlisted));
 }
 
-TEST(LinkPolicy, TwoEdgesWhoseSettingsAreOutOfDateAnswerEachOther) {
-  cluster_map map;
-  map.add_sites();
-  for (const std::string name : {"a", "b"}) {
-    node_entry& node = *map.add_nodes();
-    node.set_role(edge);
-    node.set_peer_address(name + ".example:1");
-    node.add_former_addresses(name + ":1");
-  }
-  const map_view view(0, map);
-  EXPECT_TRUE(may_be_old_host(view, rpc::address_hash("a.example:1"), 1, rpc::address_hash("b:1")));
-  EXPECT_FALSE(may_be_old_host(view, rpc::address_hash("a:1"), 1, rpc::address_hash("b:1")));
-}
-
 TEST(LinkPolicy, AnEdgesFormerAddressIsShutOutUntilItMovesBack) {
   cluster_map map;
   map.add_sites();

@@ -400,6 +400,32 @@ TEST_F(MovedPeer, WithStaleSettingsIsReachedThoughItsRefusedCallHadWonARace) {
   }));
 }
 
+TEST_F(MovedPeer, TwoWithStaleSettingsAnswerEachOtherButNoOldHost) {
+  const auto start_stale = [this](node_id id, node_id listens_at) {
+    mesh_options options = options_for(id);
+    options.listen = address(listens_at);
+    options.own_address = address_hash("former");
+    options.has_left = [](node_id, std::uint64_t named) { return named == address_hash("former"); };
+    start(options);
+    return std::move(nodes[id]);
+  };
+  const auto first = start_stale(1, 1);
+  const auto second = start_stale(2, 2);
+  ASSERT_TRUE(run_until(events, [&] {
+    first->send(2, channel::feed, "real");
+    second->send(1, channel::feed, "real");
+    return !inbox[1].empty() && !inbox[2].empty();
+  }));
+  const auto old_host = start_stale(2, 3);
+  old_host->listen(channel::feed, [](node_id, std::string_view) { ADD_FAILURE(); });
+  old_host->send(1, channel::feed, "old");
+  ASSERT_TRUE(run_until(events, [&] { return old_host->unreachable(1); }));
+  run_for(events, 500);
+  first->send(2, channel::feed, "to the real one");
+  EXPECT_TRUE(run_until(events, [&] { return inbox[2].back() == "to the real one"; }));
+  EXPECT_EQ(std::ranges::count(inbox[1], "old"), 0);
+}
+
 TEST_F(Mesh, AnOpenLinkDoesNotOutliveItsMeshKey) {
   const auto held = std::make_shared<std::vector<link_keys>>(
       std::vector{derive_link_keys("the next mesh key", 1), derive_link_keys("a mesh key", 1)});
