@@ -4,6 +4,7 @@
 
 #include "ads/breaks.h"
 #include "ads/plan.h"
+#include "edge/routes/join_handler.h"
 #include "edge/routes/subtitle_routes.h"
 #include "edge/simulated_cluster.h"
 #include "edge/simulated_network.h"
@@ -40,8 +41,9 @@ double slates_sent() {
 /// Each of its three creatives fills a break. The ad server names "a" and "b" in turn.
 class match_with_ads {
  public:
-  explicit match_with_ads(std::uint64_t seed, std::optional<node_id> without_creatives = std::nullopt)
-      : cluster({.sites = edge_count, .seed = seed}) {
+  explicit match_with_ads(std::uint64_t seed, std::optional<node_id> without_creatives = std::nullopt,
+                          bool has_cdn = false)
+      : cluster({.sites = edge_count, .seed = seed, .video_by_cdn = has_cdn}) {
     all_.set_slots_per_segment(2);
     all_.set_slot_s(1);
     for (const char* name : {"a", "b", "house"}) {
@@ -618,6 +620,98 @@ TEST(ad_failover, an_ad_that_was_missed_or_sought_into_earns_nothing_at_the_next
   }
 }
 
+/// A viewer who has long been at the first edge, just before a break. It uses the CDN when it says that it
+/// can.
+struct ads_beside_a_cdn : match_with_ads {
+  ads_beside_a_cdn() : match_with_ads(1, std::nullopt, true) {
+    shorten_house_ad(2);
+    put_plan(R"({"ads":[{"creative":"house"}]})");
+    cluster.edges[0].feed.in_each_seal.set_sealed_ms(cluster.edges[0].host.wall_ms() +
+                                                     1'000'000);  // no URL expires
+    settle_at(0);
+  }
+  void watch_by_cdn() {
+    cluster.edges[0].core.context().cdn.set_working(true);
+    ASSERT_THAT(get(0, next++, "cdn=1").headers, HasSubstr("Touchline-Video"));
+  }
+  /// The first edge dies, and another sends the next segment.
+  bool earns_after_a_failover() {
+    cluster.silence(0);
+    const std::string box = get(1, next++, "").viewer_box;
+    EXPECT_EQ(ad_in(box), "house");
+    return box.find("receipt") != std::string::npos;
+  }
+};
+
+TEST(ad_failover, an_ad_whose_start_came_from_the_cdn_earns_nothing_at_the_next_edge) {
+  for (const int earlier_by_cdn : {0, 1, 3}) {
+    ads_beside_a_cdn match;
+    for (int index = 0; index < earlier_by_cdn; ++index) {
+      match.watch_by_cdn();
+    }
+    match.begin_break();
+    match.watch_by_cdn();
+    match.cluster.world.run_for(earlier_by_cdn < 3 ? 10 : 0);  // to withdraw a claim
+    EXPECT_FALSE(match.earns_after_a_failover()) << earlier_by_cdn;
+  }
+}
+
+TEST(ad_failover, one_that_was_begun_on_the_way_back_from_the_cdn_earns_there) {
+  ads_beside_a_cdn match;
+  for (int index = 0; index < 3; ++index) {
+    match.watch_by_cdn();
+  }
+  match.begin_break();
+  ASSERT_EQ(match_with_ads::ad_in(match.get(0, match.next++, "wait=4000").viewer_box), "house");
+  EXPECT_TRUE(match.earns_after_a_failover());
+}
+
+TEST(ad_failover, a_cdns_viewer_waits_for_no_round_in_a_break) {
+  ads_beside_a_cdn match;
+  for (int index = 0; index < 3; ++index) {
+    match.watch_by_cdn();
+  }
+  match.begin_break();
+  match.cluster.world.network.delay_ms = 100;
+  match.cluster.world.run_for(3 * segment_period_ms);
+  const millis asked_ms = match.cluster.world.now_ms();
+  match.watch_by_cdn();
+  match.watch_by_cdn();
+  EXPECT_LT(match.cluster.world.now_ms() - asked_ms, 100);
+}
+
+/// The edge dies before it can tell of the ad's first segment, unless the blackout ends while it holds that
+/// request.
+TEST(ad_failover, an_ad_that_was_due_in_a_blackout_earns_at_the_next_edge_only_if_it_was_begun) {
+  for (const bool lifted : {false, true}) {
+    ads_beside_a_cdn match;
+    model::catalogue& choices =
+        *match.cluster.edges[0].feed.match(simulated_cluster::match).info.mutable_choices();
+    choices.mutable_rights()->add_countries("US");
+    for (int index = 0; index < 3; ++index, ++match.next) {
+      ASSERT_THAT(match.get_track(0, {{'U', 'S'}}).headers, HasSubstr("Blackout"));
+    }
+    match.begin_break();
+    if (lifted) {
+      match.cluster.edges[0].host.after(100, [&choices] { choices.clear_rights(); });
+    }
+    ASSERT_EQ(match_with_ads::ad_in(match.get_track(0, {{'U', 'S'}}).viewer_box), lifted ? "house" : "");
+    ++match.next;
+    match.cluster.world.run_for(lifted ? 10 : 0);
+    EXPECT_EQ(match.earns_after_a_failover(), lifted);
+  }
+}
+
+TEST(ad_failover, one_who_joins_in_mid_ad_as_the_match_begins_earns_nothing_at_another_edge) {
+  match_with_ads match(1);
+  match.begin_break();
+  const segment_number first = match.next;
+  ASSERT_LE(first, edge::max_receipts_before_join);
+  match.join();
+  match.next = first + 3;
+  EXPECT_EQ(receipts_in_tail(match, 1, first), 0);
+}
+
 TEST(ad_failover, a_short_skip_or_one_after_a_pause_earns_nothing_unless_another_edge_may_have_filled_it) {
   for (const segment_number skipped : {1, 2, 5}) {
     for (const bool roams : {false, true}) {
@@ -857,6 +951,13 @@ TEST_F(past_break, what_a_dead_edge_might_have_sent_counts_only_up_to_where_the_
   match.cluster.world.run_for(5000);
   play(1, {1, 2, 3});
   EXPECT_FALSE(play(1, {7}));
+}
+
+TEST_F(past_break, known_issue_a_skip_just_after_a_failover_looks_like_what_follows_a_retry) {
+  play(0, {-1});
+  match.cluster.silence(0);
+  const bool earns = play(1, {0, 7});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earns), "");
 }
 
 TEST_F(past_break, a_retry_after_a_failover_does_not_show_how_far_the_viewer_had_got) {

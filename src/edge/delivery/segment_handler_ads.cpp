@@ -86,13 +86,14 @@ std::optional<segment_number> first_lacking(const segment_request& request, segm
   return std::nullopt;
 }
 
-/// Its replicas have had no time to forget anything.
-bool has_just_joined(const segment_request& request) {
+/// Whether a viewer whose first picture here this is cannot have begun an ad unknown to its replicas. They
+/// have had no time to forget one who has just joined.
+bool has_no_unknown_past(const segment_request& request) {
   const session_claims& session = request.viewer->place.session;
   const segment_number joined =
       session.joined != 0 ? session.joined : session.first_receipt + max_receipts_before_join;
-  return request.match->info.ended_ms() == 0 && (session.joined != 0 || session.first_receipt != 0) &&
-         request.match->next() <= joined + max_receipts_before_join;
+  return request.viewer->joined_here || break_of(request) == nullptr ||
+         (request.match->info.ended_ms() == 0 && request.match->next() <= joined + max_receipts_before_join);
 }
 
 /// The requests for the segments from `lacking` on may yet come.
@@ -142,16 +143,17 @@ void segment_handler::follow_play(id which) {
   }
   const model::ad_break* pause = break_of(request);
   if (!viewer.pictures) {
-    viewer.pictures = std::make_shared<sessions::pictures_sent>(edge_.clock.now_ms());
-    viewer.knows_past |= pause == nullptr;
+    viewer.pictures =
+        std::make_shared<sessions::pictures_sent>(edge_.clock.now_ms(), has_no_unknown_past(request));
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
   const bool jumps = !viewer.pictures->goes_on_at(request.number);
-  const bool is_claimed = viewer.pictures->is_claimed_here(request.number);
-  viewer.pictures->request_began(request.number);
+  const bool gets_ads = !request.by_cdn && !request.needs_slate();
+  const bool needs_round = gets_ads ? !viewer.pictures->is_claimed_here(request.number) : jumps;
+  viewer.pictures->request_began(request.number, gets_ads);
   if (viewer.quorum_lost) {
     request.past = past_check::unanswered;
-  } else if (pause != nullptr && (!is_claimed || needs_past(request, *pause, jumps))) {
+  } else if (pause != nullptr && (needs_round || needs_past(request, *pause, jumps))) {
     request.past = past_check::awaited;
     const ad_window due = ads_due(request, *pause).value_or(ad_window{});
     const bool waits_for_start =
@@ -162,7 +164,7 @@ void segment_handler::follow_play(id which) {
                         [this, which] { settle_past(which, past_check::settled); });
     });
     edge_.clock.after(max_past_wait_ms, [this, which] { settle_past(which, past_check::unanswered); });
-  } else if (!is_claimed) {
+  } else if (needs_round) {
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
 }
@@ -192,13 +194,8 @@ void segment_handler::settle_past(id which, past_check outcome) {
     return;
   }
   request->past = outcome;
-  viewer_slot& viewer = *request->viewer;
   if (const model::ad_break* pause = break_of(*request); pause != nullptr && outcome == past_check::settled) {
-    const bool is_known = viewer.knows_past || viewer.pictures->has_history() || has_just_joined(*request);
-    viewer.knows_past = true;
-    if (!is_known) {
-      viewer.pictures->presume_shown(pause->first_segment(), request->number);
-    }
+    request->viewer->pictures->settle_past(pause->first_segment(), request->number);
   }
   if (request->now == step::await_lease) {
     ask_for_lease(which);
@@ -304,9 +301,11 @@ void segment_handler::note_ads_sent(const segment_request& request, const render
   const std::optional<ad_window> due = pause != nullptr ? ads_due(request, *pause) : ad_window{};
   const bool as_due = ready.ads || (due && !*due);
   viewer.pictures->note_sent(request.number, as_due);
-  // The next edge must not take this one's claim for it. A CDN's viewers all miss each ad together, so they
-  // wait for their usual round.
-  if (!as_due && !request.by_cdn && (!due || !first_lacking(request, first_of_ad(request, *due)))) {
+  // The next edge would go by this one's claim.
+  const bool claim_misleads = viewer.pictures->has_reported_claim(request.number)
+                                  ? !as_due && (!due || !first_lacking(request, first_of_ad(request, *due)))
+                                  : static_cast<bool>(ready.ads);
+  if (claim_misleads) {
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
 }

@@ -35,9 +35,9 @@ struct viewer_slot {
   sessions::lease_id lease = 0;
   std::uint16_t requests = 0;  // being held; a slot that is released lasts until they are answered
   bool taken = false;
-  bool connected = false;   // until then it is only a reservation
-  bool arriving = false;    // it has just joined, and its first request is expected
-  bool knows_past = false;  // it cannot have come here in mid-ad unknown to its replicas
+  bool connected = false;    // until then it is only a reservation
+  bool arriving = false;     // it has just joined, and its first request is expected
+  bool joined_here = false;  // its join made this slot
   bool uses_playlist = false;
   bool described = false;             // to the session store
   bool video_elsewhere = false;       // as set_video_elsewhere() left it

@@ -81,9 +81,10 @@ void picture_report::add(const picture_report& more) {
   add_tracked(tracked, more.tracked);
 }
 
-void pictures_sent::request_began(segment_number number) {
+void pictures_sent::request_began(segment_number number, bool gets_ads) {
   under_way_.push_back(number);
   last_asked_ = number;
+  gets_ads_ = gets_ads;
 }
 
 void pictures_sent::request_ended(segment_number number) {
@@ -107,6 +108,12 @@ bool pictures_sent::take_beacons(segment_number number) {
   add_tracked(known_.tracked, {{number, number}});
   add_tracked(tracked_untold_, {{number, number}});
   return is_new;
+}
+
+void pictures_sent::settle_past(segment_number first, segment_number end) {
+  if (!std::exchange(knows_past_, true)) {
+    presume_shown(first, end);
+  }
 }
 
 void pictures_sent::presume_shown(segment_number first, segment_number end) {
@@ -135,7 +142,11 @@ bool pictures_sent::has_missed(segment_number number) const {
 }
 
 bool pictures_sent::is_claimed_here(segment_number number) const {
-  return holds(confirmed_claim_, number) && holds(reported_claim_, number);
+  return holds(confirmed_claim_, number) && has_reported_claim(number);
+}
+
+bool pictures_sent::has_reported_claim(segment_number number) const {
+  return holds(reported_claim_, number);
 }
 
 bool pictures_sent::goes_on_at(segment_number number) const {
@@ -151,7 +162,9 @@ void pictures_sent::report(wire::picture_report& out, bool still_asking) {
     claims.push_back({*last_asked_, *last_asked_ + claim_length});
   }
   reported_claim_.clear();
-  add_ranges(reported_claim_, claims);
+  if (gets_ads_) {
+    add_ranges(reported_claim_, claims);
+  }
   out.set_since_ms(since_ms_);
   picture_report{known_.shown, known_.missed, reported_claim_, {}, tracked_untold_}.write(out);
 }
@@ -162,7 +175,7 @@ void pictures_sent::confirm(const wire::picture_report& told, const std::optiona
     tracked_untold_.clear();
   }
   if (others) {
-    has_history_ = !others->shown.empty() || !others->missed.empty();
+    knows_past_ |= !others->shown.empty() || !others->missed.empty();
     new_since_lapse_ = others->lapsed == known_.lapsed ? new_since_lapse_ : 0;
     known_.claimed.clear();
     known_.lapsed.clear();

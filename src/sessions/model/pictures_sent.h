@@ -6,7 +6,10 @@
 // edges take them as sent. An edge gives up its claim when the viewer stops asking or leaves. The claim of
 // one that has failed stands until the viewer's next few segments show how far it got.
 //
-// Invariant: while the replicas answer, an edge sends an ad's picture only under a claim that they hold.
+// So a claim must be what the edge expects to happen. It claims nothing for a viewer who gets no ads from it.
+//
+// Invariant: while the replicas answer, an ad's picture that was expected goes only under a claim that they
+// hold. They are told at once when an ad is sent without a claim, or is withheld under one.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -39,25 +42,28 @@ struct picture_report {
 
 class pictures_sent {
  public:
-  explicit pictures_sent(millis now_ms) : since_ms_(now_ms) {}
+  /// `knows_past` says that the viewer cannot have come here in mid-ad unknown to its replicas.
+  pictures_sent(millis now_ms, bool knows_past) : since_ms_(now_ms), knows_past_(knows_past) {}
 
-  /// Each request for a picture begins and ends once, whatever its answer.
-  void request_began(segment_number number);
+  /// Each request for a picture begins and ends once, whatever its answer. The last decides about the claim.
+  void request_began(segment_number number, bool gets_ads);
   void request_ended(segment_number number);
   void note_sent(segment_number number, bool as_due);
   /// False if an edge is known to have taken on that segment's beacons already.
   bool take_beacons(segment_number number);
-  /// For segments of which nobody can know. It leaves out those that are known to have been missed.
-  void presume_shown(segment_number first, segment_number end);
+  /// The replicas have answered. If nothing is known of the viewer's past even so, it is taken to have had
+  /// those segments.
+  void settle_past(segment_number first, segment_number end);
 
   /// It has been sent, is on its way from this edge, or is claimed by another.
   [[nodiscard]] bool has_had(segment_number number) const;
   [[nodiscard]] bool has_missed(segment_number number) const;
+  /// The replicas hold this edge's claim for it, and no round has left to withdraw that.
   [[nodiscard]] bool is_claimed_here(segment_number number) const;
+  /// The last round claimed it, whether or not that has arrived.
+  [[nodiscard]] bool has_reported_claim(segment_number number) const;
   /// It is the last that was asked for here, or the next.
   [[nodiscard]] bool goes_on_at(segment_number number) const;
-  /// Whether the replicas remember any picture that was sent to the session.
-  [[nodiscard]] bool has_history() const { return has_history_; }
 
   /// For a round that is leaving.
   void report(wire::picture_report& out, bool still_asking);
@@ -65,6 +71,8 @@ class pictures_sent {
   void confirm(const wire::picture_report& told, const std::optional<picture_report>& others);
 
  private:
+  /// For segments of which nobody can know. It leaves out those that are known to have been missed.
+  void presume_shown(segment_number first, segment_number end);
   /// The other edges' claims that still stand.
   [[nodiscard]] segment_ranges standing_claims() const;
 
@@ -77,7 +85,8 @@ class pictures_sent {
   std::optional<segment_number> last_asked_;
   segment_ranges reported_claim_;
   segment_ranges confirmed_claim_;
-  bool has_history_ = false;
+  bool gets_ads_ = false;
+  bool knows_past_;
 };
 
 }  // namespace touchline::sessions
