@@ -16,7 +16,7 @@ Each passed its own tests, and then a tester, a model, broke it.
 
 Edges share the fact itself. Each lease round in a match with ads carries the ranges that the session has been sent, and those in which it got something else. Replicas keep the union in memory, and send it back only for a session that has had several edges.
 
-An edge that dies has not told its last few segments. So each round also *claims* the eight after the one that was last asked for, and an ad's picture waits for a round unless the replicas hold a claim that covers it. Live play always stays within its claim, so it needs no round of its own. Other edges take a claim as sent. It ends when the viewer has stopped asking, or, for a failed edge, once three new segments have shown how far it got.
+An edge that dies has not told its last few segments. So each round also *claims* the eight after the one that was last asked for, and an ad's picture waits for a round unless the replicas hold a claim that covers it. Live play always stays within its claim, so it needs no round of its own. Other edges take a claim as sent. It ends when the viewer has stopped asking, or, for a failed edge, once three new segments have shown how far it got. Nothing is claimed for a viewer [who gets the CDN's video or slates](bugs/dead-edge-claimed-the-cdns-segments.md).
 
 A segment with an event that finds a gap waits for one round, in case another edge has filled it. If nobody can know, the viewer has the benefit of the doubt: [the manual](../docs/ads.md#counting) lists the cases.
 

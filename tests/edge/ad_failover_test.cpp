@@ -656,6 +656,19 @@ TEST(ad_failover, an_ad_whose_start_came_from_the_cdn_earns_nothing_at_the_next_
   }
 }
 
+TEST(ad_failover, nor_does_it_under_the_claim_of_an_edge_that_died_earlier) {
+  ads_beside_a_cdn match;
+  match.watch(2);
+  match.cluster.silence(2);
+  for (int index = 0; index < 4; ++index) {
+    match.watch_by_cdn();
+  }
+  match.begin_break();
+  match.watch_by_cdn();
+  match.cluster.world.run_for(10);
+  EXPECT_FALSE(match.earns_after_a_failover());
+}
+
 TEST(ad_failover, one_that_was_begun_on_the_way_back_from_the_cdn_earns_there) {
   ads_beside_a_cdn match;
   for (int index = 0; index < 3; ++index) {

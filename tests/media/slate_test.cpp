@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/fmp4.h"
 #include "media/unsupported.h"
@@ -53,6 +54,13 @@ TEST_P(slate, stands_in_for_one_segment_and_leaves_every_time_and_other_frame_as
   const std::string sound = decoded(real.init + blank, "-vn -f s16le");
   EXPECT_GT(sound.size(), 180'000);
   EXPECT_EQ(sound.find_first_not_of('\0'), std::string::npos);
+}
+
+/// An edge reserves its link for the match's segments, and cannot send a slate by the CDN.
+TEST(slate_of, known_issue_it_is_larger_than_a_segment_of_thin_video) {
+  const testing::hls_output real = encode_hls(match_of("testsrc", "640x360") + "-an -c:v libx264 -crf 28");
+  const std::size_t slate_bytes = slate_of(real.init, real.segments[1]).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(slate_bytes, real.segments[1].size()), "");
 }
 
 TEST(slate_of, a_base_takes_bands) {

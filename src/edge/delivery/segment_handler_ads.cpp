@@ -301,11 +301,8 @@ void segment_handler::note_ads_sent(const segment_request& request, const render
   const std::optional<ad_window> due = pause != nullptr ? ads_due(request, *pause) : ad_window{};
   const bool as_due = ready.ads || (due && !*due);
   viewer.pictures->note_sent(request.number, as_due);
-  // The next edge would go by this one's claim.
-  const bool claim_misleads = viewer.pictures->has_reported_claim(request.number)
-                                  ? !as_due && (!due || !first_lacking(request, first_of_ad(request, *due)))
-                                  : static_cast<bool>(ready.ads);
-  if (claim_misleads) {
+  const bool spoils_ad = !as_due && (!due || !first_lacking(request, first_of_ad(request, *due)));
+  if ((ready.ads || spoils_ad) && viewer.pictures->claims_mislead(request.number, as_due)) {
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
 }

@@ -142,11 +142,13 @@ bool pictures_sent::has_missed(segment_number number) const {
 }
 
 bool pictures_sent::is_claimed_here(segment_number number) const {
-  return holds(confirmed_claim_, number) && has_reported_claim(number);
+  return holds(confirmed_claim_, number) && holds(reported_claim_, number);
 }
 
-bool pictures_sent::has_reported_claim(segment_number number) const {
-  return holds(reported_claim_, number);
+bool pictures_sent::claims_mislead(segment_number number, bool was_shown) const {
+  const bool is_own = holds(reported_claim_, number);
+  // A lapsed claim that has ended here stands again at the viewer's next edge.
+  return was_shown ? !is_own : is_own || holds(known_.claimed, number) || holds(known_.lapsed, number);
 }
 
 bool pictures_sent::goes_on_at(segment_number number) const {

@@ -9,7 +9,7 @@
 // So a claim must be what the edge expects to happen. It claims nothing for a viewer who gets no ads from it.
 //
 // Invariant: while the replicas answer, an ad's picture that was expected goes only under a claim that they
-// hold. They are told at once when an ad is sent without a claim, or is withheld under one.
+// hold. They are told at once when an ad is sent without a claim, or is withheld under any edge's.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -60,8 +60,8 @@ class pictures_sent {
   [[nodiscard]] bool has_missed(segment_number number) const;
   /// The replicas hold this edge's claim for it, and no round has left to withdraw that.
   [[nodiscard]] bool is_claimed_here(segment_number number) const;
-  /// The last round claimed it, whether or not that has arrived.
-  [[nodiscard]] bool has_reported_claim(segment_number number) const;
+  /// Whether an edge that went by the claims would be wrong about an ad's segment, which was sent or was not.
+  [[nodiscard]] bool claims_mislead(segment_number number, bool was_shown) const;
   /// It is the last that was asked for here, or the next.
   [[nodiscard]] bool goes_on_at(segment_number number) const;
 
