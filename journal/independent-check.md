@@ -992,5 +992,5 @@ All twelve ran side by side on 32 cores, once each, with new seeds, partitions, 
 | 10112 | `overflow` | 6,209 | 1,548 | **Failed:** 33 `delay.video` and five `ads.tail_earns`. |
 
 The two receipts for an ad's tail that we read both went through the shared URL, after the edge had waited its 300 ms for the ad's start. Those records were not kept. Later runs of `overflow` gave the same signs, from
-[a dead edge's claim on segments that came from the CDN](bugs/dead-edge-claimed-the-cdns-segments.md). That cannot explain the four of `contract`, whose ladders do not use the CDN. Two more runs of it gave one each, both
+[a dead edge's claim on segments that came from the CDN](bugs/dead-edge-claimed-the-cdns-segments.md). That cannot explain the four of `contract`, whose ladders do not use the CDN. Two more runs of it before that fix gave one each, both
 [known doubts](bugs/tail-of-an-ad-was-counted.md) and neither through the shared URL. The late video of `overflow` comes from [slates](bugs/slates-overfill-a-link.md). That of `contract` did not recur with its seed.

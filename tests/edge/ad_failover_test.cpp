@@ -1196,6 +1196,21 @@ TEST(slates, the_rest_of_an_ad_follows_a_lifted_blackout_and_earns_nothing) {
   EXPECT_EQ(receipts_in_tail(match, 0, first), 0);
 }
 
+TEST(slates, known_issue_an_ad_earns_nothing_at_that_edge_though_its_start_is_fetched_again_at_another) {
+  ads_beside_a_cdn match;
+  model::catalogue& choices =
+      *match.cluster.edges[0].feed.match(simulated_cluster::match).info.mutable_choices();
+  match.begin_break();
+  choices.mutable_rights()->add_countries("US");
+  ASSERT_THAT(match.get_track(0, {{'U', 'S'}}).headers, HasSubstr("Blackout"));
+  choices.clear_rights();
+  ASSERT_EQ(match.watch(1), "house");
+  match.cluster.world.run_for(sessions::lease_ms);
+  const std::string box = match.get(0, match.next, "").viewer_box;
+  ASSERT_THAT(box, HasSubstr("house"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(box, HasSubstr("receipt")), "");
+}
+
 /// The segments that were due within 3 s of its join are left to the session that it replaced.
 TEST(replacing_sessions, one_earns_a_segment_that_an_encoders_stall_has_put_off) {
   for (const bool stalls : {false, true}) {
