@@ -44,5 +44,33 @@ TEST(Uploader, AnOutageLosesNoSegmentThatTheOriginsWouldKeep) {
   EXPECT_EQ(arrived_after_an_outage_of(400), 152) << "five minutes, and the one that was being sent";
 }
 
+TEST(Uploader, StandsByWhileNoOriginAnswersSinceATwinMayHaveTakenOver) {
+  io::loop loop;
+  const http::http_server origin(
+      loop, {.listen = "127.0.0.1:0"},
+      [](const http::request&, const http::response_handle& reply) { reply.json(201, "{}"); });
+  publishing::origin_client client(loop, {fmt::format("http://127.0.0.1:{}", origin.port())}, {},
+                                   [] { return publishing::credentials{"publisher"}; });
+  testing::fake_world world(1);
+  bool stands_by = false;
+  uploader sending(world[0], client, {.folder = "/", .on_role = [&](bool now) { stands_by = now; }},
+                   [](const std::string&) {});
+  const auto hear_answers = [&] { harness::run_until(loop, [&] { return !client.busy(); }); };
+  const auto add_after = [&](millis pause_ms, hls_file file) {
+    world.run_for(pause_ms);
+    sending.add(std::move(file));
+  };
+  add_after(0, {.name = "v0_0.m4s", .bytes = "video"});
+  hear_answers();
+  add_after(5000, {.name = "v0_1.m4s", .bytes = "part", .unfinished = true});
+  add_after(5000, {.name = "v0_1.m4s", .bytes = "part", .continues = true});
+  add_after(1900, {.name = "v0_2.m4s", .bytes = "video"});
+  EXPECT_FALSE(stands_by) << "a source that pauses is no sign of it, and nor is a slow answer";
+  add_after(400, {.name = "v0_3.m4s", .bytes = "video"});
+  EXPECT_TRUE(stands_by);
+  hear_answers();
+  EXPECT_FALSE(stands_by);
+}
+
 }  // namespace
 }  // namespace touchline::ingest

@@ -135,6 +135,8 @@ struct ladder_encoder {
   std::string source;
   /// Its first segments start with a frame that other sources have too.
   int black_segments = 0;
+  /// Which of the source's segments each of its own shows.
+  std::function<int(int)> in_source = [](int number) { return number; };
   /// The segments of its first track that have filler.
   std::set<int> filler;
   /// Those of its last track that lack their sound.
@@ -177,7 +179,7 @@ class Ladder : public ::testing::Test {
                           {.path = from.folder + from.file(track, number),
                            .init_name = from.in_order ? fmt::format("init_{}.mp4", track) : "",
                            .in_order = from.in_order,
-                           .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, number),
+                           .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, from.in_source(number)),
                            .age_ms = age_ms},
                           from.segment(track, number));
   }
@@ -752,6 +754,22 @@ TEST_F(Twins, AreNotEncodersOfTwoSourcesThatBeganWithBlack) {
   encode(live, 24);
   encode(other, 12);
   EXPECT_EQ(play(), whole("LE", 11));
+}
+
+/// The live one loses its source for 14 s and closes that hole, while the other reaches no origin.
+TEST_P(Twins, GoOnlyForwardWhenOneReturnsWithWhatTheLiveOneHasSkipped) {
+  ladder_encoder live = twin("PR", 0);
+  live.in_source = [](int number) { return number < 7 ? number : number + 7; };
+  live.lateness_ms = [](char, int number) { return number < 7 ? 0 : 14'000; };
+  encode(live, 32);
+  ladder_encoder other = twin("UR", 100);
+  const millis back_ms = 30'200 + (200 * millis{GetParam()});
+  other.lateness_ms = [back_ms](char, int number) {
+    return number < 6 ? 0 : std::max<millis>(back_ms + (40 * (number - 6)) - (2000 * (number + 1)), 0);
+  };
+  other.retries = true;
+  encode(other, 46);
+  EXPECT_EQ(play(), whole("PR", 15));
 }
 
 /// As after a signal, or when its source hangs up. Even seeds stop the live one, and odd seeds its twin.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/types.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -22,6 +23,9 @@ uploader::uploader(util::scheduler& clock, publishing::origin_client& origins, u
       final_timeout_(clock) {}
 
 void uploader::add(hls_file file) {
+  if (origins_.busy() && !sending_.front().file.unfinished && clock_.now_ms() - sending_.front().since_ms > segment_period_ms) {
+    tell_role(true);  // a twin may have taken over, and no answer can say so
+  }
   if (file.continues) {
     continue_file(file);
     return;
@@ -146,10 +150,16 @@ void uploader::on_answer(const std::string& name, int status, const std::string&
     const role now = status == 409 ? role::standby : role::live;
     if (std::exchange(role_, now) != now) {
       status == 409 ? log::info("standing by", {{"cause", problem.detail}}) : log::info("publishing");
-      options_.on_role(now == role::standby);
     }
+    tell_role(now == role::standby);
   } else if (status == 409 && role_ == role::live) {
     log::warn("a file was not used", {{"file", name}, {"cause", problem.detail}});
+  }
+}
+
+void uploader::tell_role(bool may_stand_by) {
+  if (std::exchange(may_stand_by_, may_stand_by) != may_stand_by) {
+    options_.on_role(may_stand_by);
   }
 }
 

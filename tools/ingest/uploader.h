@@ -22,6 +22,7 @@ constexpr millis max_backlog_ms = feed::retention_ms;
 struct upload_options {
   std::string folder;   // /v1/matches/{match}/hls/{this encoder}/
   std::string headers;  // for every request
+  /// An encoder whose upload has had no answer for a segment's time counts as standing by.
   std::function<void(bool standing_by)> on_role = [](bool) {};
 };
 
@@ -50,6 +51,7 @@ class uploader {
   publishing::origin_request request_for(const waiting_file& waiting);
   void on_answers(const std::vector<publishing::origin_client::answer>& answers);
   void on_answer(const std::string& name, int status, const std::string& body);
+  void tell_role(bool may_stand_by);
   void conclude(std::string error);
 
   util::scheduler& clock_;
@@ -62,6 +64,7 @@ class uploader {
   std::set<std::string> playlists_;       // whose first version has been queued
   util::timer final_timeout_;
   role role_ = role::unknown;
+  bool may_stand_by_ = false;  // as on_role last heard
 };
 
 }  // namespace touchline::ingest

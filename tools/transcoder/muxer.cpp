@@ -87,6 +87,12 @@ void muxer::begin_segment(const segment_plan& next) {
   unsent_.push_back(next);
 }
 
+void muxer::extend_name(std::string_view more) {
+  if (!plan_.in_parts()) {
+    unsent_.back().source_frame += more;
+  }
+}
+
 bool muxer::is_key_frame(std::int64_t frame) const {
   const segment_plan& segment = unsent_.back();
   const std::int64_t offset = frame - segment.first_frame;

@@ -18,7 +18,7 @@ struct segment_plan {
   std::int64_t index = -1;
   std::int64_t first_frame = 0;  // of the output
   std::int64_t frames = 0;
-  std::string source_frame;        // names the first in a live source
+  std::string source_frame;        // names the first in a live source, and each that follows a splice
   bool parts_stand_alone = false;  // each starts with a key frame, and so can follow another encoder's
 
   [[nodiscard]] std::int64_t end_frame() const { return first_frame + frames; }
@@ -34,6 +34,8 @@ class muxer {
 
   /// Before its first frame.
   void begin_segment(const segment_plan& next);
+  /// Of the segment that was begun last. One in parts is on its way, and keeps the name that it has.
+  void extend_name(std::string_view more);
   /// Before that frame is added. See media/filler.h.
   void mark_filler(std::int64_t frame) { unsent_filler_.push_back(frame); }
   void mark_muted(std::size_t track, std::int64_t pts) { unsent_muted_[track].push_back(pts); }

@@ -235,10 +235,12 @@ void pipeline::repeat_until(std::int64_t time_us) {
   }
 }
 
+std::int64_t pipeline::shift_us() const {
+  return std::prev(shifts_us_.upper_bound(shown_.front()->pts))->second;
+}
+
 std::int64_t pipeline::number_in_source() const {
-  const std::int64_t time_us = shown_.front()->pts;
-  return source_frame_number(plan_.rate, time_us - std::prev(shifts_us_.upper_bound(time_us))->second) +
-         times_shown_;
+  return source_frame_number(plan_.rate, shown_.front()->pts - shift_us()) + times_shown_;
 }
 
 /// One repeat only makes up for a source that runs a little slow.
@@ -267,8 +269,12 @@ void pipeline::begin_segment() {
 }
 
 void pipeline::encode_frame() {
+  const bool follows_splice = std::exchange(encoded_shift_us_, shift_us()) != shift_us();
   if (frames_ == segment_.end_frame()) {
     begin_segment();
+  } else if (follows_splice && source_.live && !digest_of(*shown_.front()).empty()) {
+    // A twin that has not made the same splice has other frames from here on, and so must have another name.
+    muxer_->extend_name(fmt::format("+{}-{}", frames_ - segment_.first_frame, number_in_source()));
   }
   if (is_filler()) {
     muxer_->mark_filler(frames_);

@@ -35,7 +35,8 @@ class pipeline {
   void encode_frame();
   void encode_sound(bool ending);
   void begin_segment();
-  /// These two are of the next frame of the output.
+  /// These three are of the next frame of the output.
+  [[nodiscard]] std::int64_t shift_us() const;
   [[nodiscard]] std::int64_t number_in_source() const;
   [[nodiscard]] bool is_filler() const;
   void publish(hls_file file, const segment_plan* starts);
@@ -67,6 +68,7 @@ class pipeline {
   segment_plan segment_;
   std::map<std::int64_t, std::int64_t>
       shifts_us_;  // as in timed_packet, by where on the timeline each begins
+  std::int64_t encoded_shift_us_ = 0;  // of the last frame of the output
   rung_frames shown_;
   std::int64_t times_shown_ = 0;
   std::int64_t start_us_ = 0;     // of the output, on the source's timeline

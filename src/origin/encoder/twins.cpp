@@ -260,8 +260,14 @@ bool needs_no_record(const encoder_state& state, const encoder_run& run, const s
                      millis now_ms) {
   const auto span = span_of(spent, run.init());
   const bool next_is_made = spent.age_ms() >= period_ms(run);
-  return span && next_is_made && now_ms - run.heard_ms() < period_ms(run) &&
-         span->end_ms() - newest_span(run).end_ms() <= max_unrecorded_ms && shown_until_ms(state, run);
+  if (!span || !next_is_made || now_ms - run.heard_ms() >= period_ms(run) ||
+      span->end_ms() - newest_span(run).end_ms() > max_unrecorded_ms) {
+    return false;
+  }
+  encoder_run recorded = run;
+  *recorded.add_spans() = *span;
+  const auto until_ms = shown_until_ms(state, run);
+  return until_ms && until_ms == shown_until_ms(state, recorded);
 }
 
 bool awaits_better_copy(const encoder_state& state, const encoder_run& run, const queued_segment& offered,

@@ -31,7 +31,8 @@ bool leaves_no_hole(const media_span& span, millis until_ms);
 bool is_spent(const encoder_run& run, const queued_segment& offered, millis until_ms);
 
 /// Whether a twin's spent segment can be refused without a write. Those of a whole backlog would each take
-/// the match's head from under the live encoder's seal. `run` is as it has been stored.
+/// the match's head from under the live encoder's seal. One whose name shows that the two have parted, or are
+/// at another offset, must be written. `run` is as it has been stored.
 bool needs_no_record(const encoder_state& state, const encoder_run& run, const staged_segment& spent,
                      millis now_ms);
 
