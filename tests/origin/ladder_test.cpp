@@ -1,6 +1,7 @@
 // A ladder as ffmpeg writes it, uploaded to three simulated origins with parts of it late or lost.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -137,6 +138,8 @@ struct ladder_encoder {
   int black_segments = 0;
   /// Which of the source's segments each of its own shows.
   std::function<int(int)> in_source = [](int number) { return number; };
+  /// If it is set, each segment states when it was filmed, as if its timeline had no closed hole since then.
+  std::optional<millis> filmed_from_ms;
   /// The segments of its first track that have filler.
   std::set<int> filler;
   /// Those of its last track that lack their sound.
@@ -175,13 +178,17 @@ class Ladder : public ::testing::Test {
                               int number) {
     const millis age_ms = from.retries ? from.lateness_ms(from.streams[track], number).value_or(0) : 0;
     const std::string shows = number < from.black_segments ? "black" : from.source;
-    return upload_segment(at, "final",
-                          {.path = from.folder + from.file(track, number),
-                           .init_name = from.in_order ? fmt::format("init_{}.mp4", track) : "",
-                           .in_order = from.in_order,
-                           .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, from.in_source(number)),
-                           .age_ms = age_ms},
-                          from.segment(track, number));
+    const auto filmed_ms =
+        from.filmed_from_ms ? std::optional(*from.filmed_from_ms + (millis{2000} * number)) : std::nullopt;
+    return upload_segment(
+        at, "final",
+        {.path = from.folder + from.file(track, number),
+         .captured_ms = filmed_ms,
+         .init_name = from.in_order ? fmt::format("init_{}.mp4", track) : "",
+         .in_order = from.in_order,
+         .source_frame = from.source.empty() ? "" : fmt::format("{}{}", shows, from.in_source(number)),
+         .age_ms = age_ms},
+        from.segment(track, number));
   }
   void encode_track(const ladder_encoder& from, std::size_t track, millis seconds) {
     const char name = from.streams[track];
@@ -613,6 +620,21 @@ class Twins : public Ladder, public ::testing::WithParamInterface<unsigned> {
       });
     });
   }
+  /// The live one loses its source for 14 s while the other reaches no origin. It closes that hole within
+  /// segment 7, which thus has a name of its own.
+  void skip_and_return(millis live_segments, millis back_ms) {
+    ladder_encoder live = twin("PR", 0);
+    live.in_source = [](int number) { return number == 7 ? -1 : number + (number < 7 ? 0 : 7); };
+    live.lateness_ms = [](char, int number) { return number < 7 ? 0 : 14'000; };
+    ladder_encoder other = twin("UR", 100);
+    other.lateness_ms = [back_ms](char, millis number) {
+      return number < 6 ? 0 : std::max<millis>(back_ms + (40 * (number - 6)) - (2000 * (number + 1)), 0);
+    };
+    other.retries = true;
+    live.filmed_from_ms = other.filmed_from_ms = began_ms;
+    encode(live, 2 * live_segments);
+    encode(other, 46);
+  }
   std::vector<std::string> play_unbroken() {
     std::vector<std::string> tracks = play();
     for (std::string& track : tracks) {
@@ -756,20 +778,17 @@ TEST_F(Twins, AreNotEncodersOfTwoSourcesThatBeganWithBlack) {
   EXPECT_EQ(play(), whole("LE", 11));
 }
 
-/// The live one loses its source for 14 s and closes that hole, while the other reaches no origin.
 TEST_P(Twins, GoOnlyForwardWhenOneReturnsWithWhatTheLiveOneHasSkipped) {
-  ladder_encoder live = twin("PR", 0);
-  live.in_source = [](int number) { return number < 7 ? number : number + 7; };
-  live.lateness_ms = [](char, int number) { return number < 7 ? 0 : 14'000; };
-  encode(live, 32);
-  ladder_encoder other = twin("UR", 100);
-  const millis back_ms = 30'200 + (200 * millis{GetParam()});
-  other.lateness_ms = [back_ms](char, int number) {
-    return number < 6 ? 0 : std::max<millis>(back_ms + (40 * (number - 6)) - (2000 * (number + 1)), 0);
-  };
-  other.retries = true;
-  encode(other, 46);
+  skip_and_return(16, 30'200 + (200 * millis{GetParam()}));
   EXPECT_EQ(play(), whole("PR", 15));
+}
+
+/// P7 ends where U14 does. Its capture time is 14 s early, as `ingest` is not yet sure of the hole.
+TEST_F(Twins, known_issue_one_goes_back_if_the_other_dies_just_after_it_has_skipped) {
+  skip_and_return(8, 30'200);
+  const std::string picture = play().at(0);
+  EXPECT_THAT(picture, ::testing::StartsWith(names('P', 0, 7)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(picture, names('P', 0, 7) + " | " + names('U', 15, 22)), "P7 | U8");
 }
 
 /// As after a signal, or when its source hangs up. Even seeds stop the live one, and odd seeds its twin.

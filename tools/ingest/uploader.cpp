@@ -23,7 +23,8 @@ uploader::uploader(util::scheduler& clock, publishing::origin_client& origins, u
       final_timeout_(clock) {}
 
 void uploader::add(hls_file file) {
-  if (origins_.busy() && !sending_.front().file.unfinished && clock_.now_ms() - sending_.front().since_ms > segment_period_ms) {
+  if (origins_.busy() && !sending_.front().file.unfinished &&
+      clock_.now_ms() - sending_.front().since_ms > segment_period_ms) {
     tell_role(true);  // a twin may have taken over, and no answer can say so
   }
   if (file.continues) {

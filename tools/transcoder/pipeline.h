@@ -67,7 +67,7 @@ class pipeline {
   std::optional<muxer> muxer_;
   segment_plan segment_;
   std::map<std::int64_t, std::int64_t>
-      shifts_us_;  // as in timed_packet, by where on the timeline each begins
+      shifts_us_;                      // as in timed_packet, by where on the timeline each begins
   std::int64_t encoded_shift_us_ = 0;  // of the last frame of the output
   rung_frames shown_;
   std::int64_t times_shown_ = 0;
