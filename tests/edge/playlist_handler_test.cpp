@@ -50,7 +50,7 @@ TEST_F(playlists, an_edge_that_is_cut_off_leaves_the_choice_of_commentary_to_ano
     net.run_s(1);
     return player.last.value();
   };
-  EXPECT_THAT(master("keys=clearkey").headers, HasSubstr("/master.m3u8?hops=1&keys=clearkey\r\n"));
+  EXPECT_THAT(master("keys=clearkey").headers, HasSubstr("/master.m3u8?keys=clearkey&hops=1\r\n"));
   EXPECT_EQ(master("movable=1").status, 503);
   EXPECT_EQ(master("hops=1").status, 200) << "it is sent on only once";
 }

@@ -5,7 +5,6 @@
 
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
-#include "edge/delivery/segment_query.h"
 #include "model/tunables.h"
 
 namespace touchline::edge {
@@ -86,10 +85,11 @@ bool segment_admission::hold_hedge(const session_request& request,
 }
 
 viewer_slot* segment_admission::admit(const session_request& request, segment_number number,
-                                      std::uint16_t part, std::uint8_t hops) {
-  // A stock player stays where it lands, so it gets a second try at room. VLC gives up at a third redirect.
+                                      const segment_query& query) {
+  // A stock player stays where it lands, so it gets a second try at room. One that may be sent to the CDN
+  // keeps its second redirect for that.
   const bool is_stock = is_stock_at_own_url(edge_, request);
-  const bool redirected = hops >= (is_stock ? max_hops : 1);
+  const bool redirected = query.hops >= (is_stock && query.cdn != cdn_use::by_url ? max_hops : 1);
   viewer_slot* viewer = edge_.viewers.find(request.session.session);
   std::optional<node_id> elsewhere;
   node_id previous = 0;
@@ -106,7 +106,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
     elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, is_stock}, stays,
-                                                  absl::HashOf(request.track, number, part));
+                                                  absl::HashOf(request.track, number, query.part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (viewer->moving_to &&
@@ -123,7 +123,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     // Only a move has a place reserved. The rest go by hints.
     const bool is_move = viewer != nullptr && viewer->moving_to && !is_stock;
     redirect(request.reply, request.session, *elsewhere, request.track, number,
-             with_hops(request.http.query, is_move ? hops : hops + 1));
+             redirected_query(request.http.query, is_move ? query.hops : query.hops + 1));
     return nullptr;
   }
   if (viewer == nullptr) {

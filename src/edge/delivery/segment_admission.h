@@ -9,6 +9,7 @@
 #pragma once
 
 #include "edge/delivery/seating.h"
+#include "edge/delivery/segment_query.h"
 
 namespace touchline::edge {
 
@@ -20,8 +21,7 @@ class segment_admission {
   /// machine's next keepalive, or handed to `retry` if none comes.
   bool hold_hedge(const session_request& request, std::function<void(const session_request&)> retry);
   /// The viewer's slot, which is made if need be. Null if the viewer has been redirected or refused.
-  viewer_slot* admit(const session_request& request, segment_number number, std::uint16_t part,
-                     std::uint8_t hops);
+  viewer_slot* admit(const session_request& request, segment_number number, const segment_query& query);
 
   /// A move costs a connection, so it waits for the next request if this one can still be on time here.
   [[nodiscard]] bool move_can_wait(const viewer_slot& viewer, const feed::match& match,

@@ -61,8 +61,8 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
       admission_.hold_hedge(request, [this, number](const session_request& again) { get(again, number); })) {
     return;
   }
-  viewer_slot* viewer =
-      admission_.admit(request, static_cast<segment_number>(number), query->part, query->hops);
+  query->cdn = cdn_use_of(request, number, *query, known);
+  viewer_slot* viewer = admission_.admit(request, static_cast<segment_number>(number), *query);
   if (viewer == nullptr) {
     return;
   }
@@ -72,10 +72,6 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     playback_.requested(request, *viewer);
   }
-  // Parts are not cached, nor is old video.
-  query->cdn = viewer->parts || query->part != 0 || is_rewound(request.match, number)
-                   ? cdn_use::cannot
-                   : edge_.cdn.use_by(edge_, request);
   query->by_cdn = edge_.cdn.carries(*viewer, query->cdn, request.match,
                                     {static_cast<segment_number>(number), request.track});
   if (query->stream && !query->by_cdn && comes_in_parts(request.match, number)) {
@@ -91,6 +87,16 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   } else {
     hold(request, *viewer, static_cast<segment_number>(number), *query);
   }
+}
+
+cdn_use segment_handler::cdn_use_of(const session_request& request, std::uint64_t number,
+                                    const segment_query& query, const viewer_slot* viewer) const {
+  // Parts are not cached, nor is old video.
+  if ((viewer != nullptr && viewer->parts) || query.part != 0 || is_rewound(request.match, number)) {
+    return cdn_use::cannot;
+  }
+  const cdn_use use = edge_.cdn.use_by(edge_, request);
+  return use == cdn_use::by_url && query.hops >= max_hops ? cdn_use::cannot : use;
 }
 
 void segment_handler::acknowledge(const session_request& request, const viewer_slot* viewer) {
@@ -118,6 +124,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
       .reply = request.reply,
       .viewer = &viewer,
       .match = &request.match,
+      .query = std::string(request.http.query),
       .arrived_ms = arrived_ms,
       .wait_ends_ms = arrived_ms + query.wait_ms,
       .number = number,

@@ -49,6 +49,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   using id = util::wait_id;
   using step = segment_request::step;
 
+  [[nodiscard]] cdn_use cdn_use_of(const session_request& request, std::uint64_t number,
+                                   const segment_query& query, const viewer_slot* viewer) const;
   void acknowledge(const session_request& request, const viewer_slot* viewer);
   void hold(const session_request& request, viewer_slot& viewer, segment_number number,
             const segment_query& query);

@@ -1,5 +1,3 @@
-#include <fmt/format.h>
-
 #include "edge/delivery/availability.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/segment_query.h"
@@ -101,12 +99,11 @@ bool segment_handler::follow_move(id which) {
       !edge_.view.knows(*viewer.moving_to)) {
     return false;
   }
-  const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
   placed_elsewhere_.Increment();
   admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
                       request->number,
-                      request->query_with(request->has_wait ? fmt::format("wait={}", left_ms)
-                                                            : with_hops({}, request->hops + 1)));
+                      redirected_query(request->query, request->has_wait ? request->hops : request->hops + 1,
+                                       request->wait_left_ms(edge_.clock.now_ms())));
   finish(which);
   return true;
 }

@@ -162,8 +162,9 @@ bool segment_handler::try_other_replica(const segment_request& request, promethe
     return false;
   }
   why.Increment();
-  admission_.redirect(request.reply, session, *other, request.track, request.number,
-                      request.query_with(with_hops({}, request.hops + 1)));
+  admission_.redirect(
+      request.reply, session, *other, request.track, request.number,
+      redirected_query(request.query, request.hops + 1, request.wait_left_ms(edge_.clock.now_ms())));
   return true;
 }
 

@@ -47,10 +47,15 @@ std::optional<segment_query> read_segment_query(const session_request& request) 
                        .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
 }
 
-std::string with_hops(std::string_view query, int hops) {
+std::string redirected_query(std::string_view query, int hops, std::optional<millis> wait_ms) {
   std::vector<std::string> fields =
       absl::StrSplit(absl::string_view(query.data(), query.size()), '&', absl::SkipEmpty());
   std::erase_if(fields, [](const std::string& each) { return each.starts_with("hops="); });
+  for (std::string& each : fields) {
+    if (wait_ms && each.starts_with("wait=")) {
+      each = fmt::format("wait={}", *wait_ms);
+    }
+  }
   if (hops > 0) {
     fields.push_back(fmt::format("hops={}", hops));
   }

@@ -9,7 +9,7 @@
 
 namespace touchline::edge {
 
-/// Redirects for want of a lease, after which a request is served where it is.
+/// Redirects after which a request is served where it is. VLC gives up at a third, even one to the CDN.
 constexpr std::uint8_t max_hops = 2;
 
 struct segment_query {
@@ -18,7 +18,7 @@ struct segment_query {
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
   bool stream = false;     // it would take the parts as they are made
   std::uint8_t hops = 0;
-  /// These two are as in segment_request, once the viewer has a slot.
+  /// These two are as in segment_request. The handler sets them.
   cdn_use cdn = cdn_use::cannot;
   bool by_cdn = false;
 };
@@ -27,7 +27,8 @@ struct segment_query {
 std::optional<millis> read_wait(std::string_view text, millis longest_ms, const http::response_handle& reply);
 std::optional<segment_query> read_segment_query(const session_request& request);
 
-/// The query with that count of redirects, in place of any that it had.
-std::string with_hops(std::string_view query, int hops);
+/// The query that a redirect to another edge carries: the request's own, with that count of redirects, and
+/// with what is left of its `wait` if it has been held.
+std::string redirected_query(std::string_view query, int hops, std::optional<millis> wait_ms = std::nullopt);
 
 }  // namespace touchline::edge

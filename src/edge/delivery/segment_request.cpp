@@ -1,19 +1,10 @@
 #include "edge/delivery/segment_request.h"
 
-#include <fmt/format.h>
-
 #include "edge/delivery/availability.h"
 #include "overlay/input/sponsors.h"
 #include "pixels/mark.h"
 
 namespace touchline::edge {
-
-std::string segment_request::query_with(std::string_view more) const {
-  if (part == 0) {
-    return std::string(more);
-  }
-  return stream ? fmt::format("stream=1&{}", more) : fmt::format("part={}&{}", part - 1, more);
-}
 
 bool segment_request::lacks_part() const {
   const auto held = seal();

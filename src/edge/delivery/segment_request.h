@@ -26,6 +26,7 @@ struct segment_request {
   http::response_handle reply;
   viewer_slot* viewer = nullptr;
   const feed::match* match = nullptr;
+  std::string query;      // for a redirect
   millis arrived_ms = 0;  // at this host
   millis wait_ends_ms = 0;
   segment_number number = 0;
@@ -86,8 +87,9 @@ struct segment_request {
   [[nodiscard]] bool repeats_bands_of(std::optional<combination> shown) const {
     return may_repeat_bands() && earlier_parts().has_bands_of({number, part, shown});
   }
-  /// The query with which another machine is asked for the same, ending in `more`.
-  [[nodiscard]] std::string query_with(std::string_view more) const;
+  [[nodiscard]] millis wait_left_ms(millis now_ms) const {
+    return std::max<millis>(wait_ends_ms - now_ms, 0);
+  }
   /// Since its segment reached the site, or 0 if it waits for a part that has not.
   [[nodiscard]] millis age_ms(millis now_ms) const;
   /// No answer can be in time any more, or its viewer has given up.

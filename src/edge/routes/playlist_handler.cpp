@@ -6,6 +6,7 @@
 #include "edge/balancing.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
+#include "edge/delivery/segment_query.h"
 #include "edge/rewind/recall.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/kept_request.h"
@@ -87,7 +88,7 @@ bool left_to_another(const edge_context& edge, const session_request& request) {
     return false;
   }
   edge.urls.redirect(request.reply, request.session, *other, "master.m3u8",
-                     fmt::format("hops=1{}{}", request.http.query.empty() ? "" : "&", request.http.query));
+                     redirected_query(request.http.query, 1));
   return true;
 }
 
