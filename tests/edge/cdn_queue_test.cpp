@@ -1,4 +1,6 @@
 // Who is sent to the CDN from the queue of an edge whose link carries 42 viewers, and when they hear of it.
+#include <gtest/gtest-spi.h>
+
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
@@ -76,6 +78,18 @@ TEST_F(cdn_queue, requests_for_sound_send_nobody_there_from_a_link_that_fits) {
     EXPECT_GE(one.next + 1, match.next());
     EXPECT_EQ(one.from_cdn, 0) << one.session.session.random;
   }
+}
+
+TEST_F(cdn_queue, known_issue_places_reserved_for_viewers_who_have_not_come_send_others_there) {
+  add(20, "wait=4000&cdn=1");
+  net.run_s(4);
+  const auto from_cdn = [this] { return std::ranges::count_if(apps, &app::from_cdn); };
+  ASSERT_EQ(from_cdn(), 0);
+  for (std::uint64_t moved = 1000; moved < 1060; ++moved) {
+    machine.core.context().viewers.take({.session = {.random = moved}, .match = 1}, false);
+  }
+  net.run_s(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(from_cdn(), 0), "");
 }
 
 /// The link has room for them all, but not in what is left of this period.
