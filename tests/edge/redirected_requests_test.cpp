@@ -19,7 +19,7 @@ struct redirected_request : ::testing::Test {
     net.run_s(5);
   }
 
-  void ask(std::string query, segment_number number) {
+  void ask(std::string_view query, segment_number number) {
     machine.core.segments().get(
         {{.query = query}, lines.emplace_back().open(machine, machine.host.now_ms()), session, match},
         number);

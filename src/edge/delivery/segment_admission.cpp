@@ -22,6 +22,12 @@ bool is_stock_at_own_url(const edge_context& edge, const session_request& reques
   return edge.urls.shared_url_of(request.http).empty() && !request.http.parameter("wait");
 }
 
+/// A stock player stays where it lands, so it gets a second try at room, unless the CDN may need that
+/// redirect.
+int hops_for_room(bool is_stock, cdn_use use) {
+  return is_stock && use != cdn_use::by_url ? max_hops : 1;
+}
+
 }  // namespace
 
 prometheus::Counter& redirect_counter(const char* why) {
@@ -86,10 +92,8 @@ bool segment_admission::hold_hedge(const session_request& request,
 
 viewer_slot* segment_admission::admit(const session_request& request, segment_number number,
                                       const segment_query& query) {
-  // A stock player stays where it lands, so it gets a second try at room. One that may be sent to the CDN
-  // keeps its second redirect for that.
   const bool is_stock = is_stock_at_own_url(edge_, request);
-  const bool redirected = query.hops >= (is_stock && query.cdn != cdn_use::by_url ? max_hops : 1);
+  const bool redirected = query.hops >= hops_for_room(is_stock, query.cdn);
   viewer_slot* viewer = edge_.viewers.find(request.session.session);
   std::optional<node_id> elsewhere;
   node_id previous = 0;
