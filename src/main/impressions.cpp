@@ -41,7 +41,8 @@ void print_deliveries(const util::json& delivered) {
              delivered.at("total").dump());
   if (delivered.value("incomplete", false)) {
     fmt::print(
-        "That may be too low: an edge has yet to store its last deliveries, or stopped before it had.\n");
+        "That may be too low: an edge has yet to store its last deliveries, or stopped before it had, or a "
+        "session was ended first.\n");
   }
 }
 

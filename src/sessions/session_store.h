@@ -236,7 +236,7 @@ struct bill_id {
 /// Segments that were delivered and not acknowledged.
 struct delivery_totals {
   std::vector<std::uint64_t> by_sponsor;
-  bool incomplete = false;  // an edge has yet to store some, or stopped before it had
+  bool incomplete = false;  // an edge has yet to store some, or did not before it stopped or a session ended
 };
 
 struct totals {

@@ -56,14 +56,72 @@ TEST(deliveries, are_refused_where_receipts_are) {
 struct delivery_writing : testing::simulated_shard {
   delivery_writing() { cluster.counts_deliveries = true; }
 
-  bool incomplete() {
+  delivery_totals figure() {
     world.run_for(3000);
     return await<std::optional<delivery_totals>>(
                [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); })
-        .value()
-        .incomplete;
+        .value();
+  }
+  bool incomplete() { return figure().incomplete; }
+};
+
+struct deliveries_of_an_ended_session : delivery_writing {
+  void deliver(std::initializer_list<segment_number> segments) {
+    for (const segment_number number : segments) {
+      at(outsider()).note_delivery(testing::match, viewer.session, {number, 0});
+    }
+  }
+  /// Returns what a session that replaced it would go without.
+  segment_ranges end_from(segment_number from) {
+    const auto ended = await<std::optional<end_result>>(
+        [&](const auto& done) { at(home).end(testing::match, viewer.session, from, done); });
+    world.run_for(15'000);
+    return ended.value().earned;
   }
 };
+
+TEST_F(deliveries_of_an_ended_session, leave_the_figure_incomplete_if_any_is_refused) {
+  deliver({4, 5});
+  end_from(5);
+  EXPECT_TRUE(incomplete());
+  restart_edges();
+  EXPECT_TRUE(incomplete());
+}
+
+TEST_F(deliveries_of_an_ended_session, leave_the_figure_complete_if_each_is_counted_somewhere) {
+  deliver({5});
+  world.run_for(15'000);
+  deliver({4, 5, 6});
+  ASSERT_TRUE(record(home, {6, 0}));
+  end_from(5);
+  EXPECT_EQ(figure().by_sponsor, testing::counts{2});
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(deliveries_of_an_ended_session, that_its_successor_may_earn_are_not_taken_at_a_restart) {
+  deliver({4, 5});
+  ASSERT_TRUE(end_from(5).empty());
+  EXPECT_EQ(figure().by_sponsor, testing::counts{1});
+  restart_edges();
+  EXPECT_EQ(figure().by_sponsor, testing::counts{1});
+}
+
+TEST_F(deliveries_of_an_ended_session, known_issue_are_lost_if_the_edge_had_yet_to_store_them) {
+  deliver({4, 5});
+  end_from(5);
+  const testing::counts counted = figure().by_sponsor;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counted, testing::counts{2}), "");
+}
+
+TEST_F(deliveries_of_an_ended_session, known_issue_are_taken_by_a_replica_that_missed_the_end) {
+  cut_off_last_two();
+  at(replicas[4]).note_delivery(testing::match, viewer.session, {5, 0});
+  const bool successor_may_earn_it = end_from(5).empty();
+  world.heal();
+  world.run_for(15'000);
+  const bool counted = !figure().by_sponsor.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(successor_may_earn_it && counted), "");
+}
 
 TEST_F(delivery_writing, is_incomplete_if_an_edge_stops_before_it_hears_what_became_of_a_response) {
   std::shared_ptr<void> expected = at(outsider()).expect_delivery(testing::match, viewer.session);

@@ -16,4 +16,8 @@ struct delivery_mark {
   auto operator<=>(const delivery_mark&) const = default;
 };
 
+/// A replica's own mark, once it has refused an ended session's deliveries. No writer's serial reaches this
+/// one, so nothing clears it.
+constexpr delivery_mark refused_deliveries{.writer = 0, .serial = std::uint64_t{1} << 62, .unstored = true};
+
 }  // namespace touchline::sessions

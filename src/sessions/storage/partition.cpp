@@ -90,6 +90,16 @@ control_ref admitted_part(const control_ref& given, const record& held, bool rec
   return control_ref(std::move(admitted));
 }
 
+/// Whether the session's end leaves out a delivery that is in neither figure. It cannot be taken, since a
+/// session that replaced this one may earn the same segment.
+bool loses_deliveries(std::span<const run> given, const record& held) {
+  if (given.empty() || given.back().last < held.control.ended_from()) {
+    return false;
+  }
+  const run_list uncounted = runs_without(given, united(held.runs, held.control->delivered));
+  return !uncounted.empty() && uncounted.back().last >= held.control.ended_from();
+}
+
 /// Runs come in order, so most are in the same stretch as the one before.
 class sparse_stretches {
  public:
@@ -152,6 +162,10 @@ bool partition::merge(std::string_view records, const merge_options& options) {
       continue;
     }
     record& held = found->second;
+    if (options.from_viewers && !closed && loses_deliveries(given.control->delivered, held)) {
+      options.answer->set_deliveries_unstored(true);
+      learned |= merge_mark(refused_deliveries);
+    }
     learned |= options.from_viewers && !given.control.empty()
                    ? merge_control(reader.key(), held.control, admitted_part(given.control, held, closed))
                    : merge_control(reader.key(), held.control, given.control);

@@ -32,7 +32,8 @@ using bucket_digests = std::array<std::uint64_t, bucket_count>;
 struct merge_options {
   /// Gets an update for each record whose preferences are newer here, or whose session has ended.
   wire::answer* answer = nullptr;
-  /// The runs are fresh acknowledgements, which are refused past a session's end. Needs `answer`.
+  /// The runs and deliveries are fresh, and are refused past a session's end. Needs `answer`, which gets
+  /// `deliveries_unstored` if that has left the mark `refused_deliveries`.
   bool from_viewers = false;
   /// New acknowledgements are refused for every session. Once a bill has been begun, repeats are as well.
   bool receipts_closed = false;

@@ -28,6 +28,17 @@ auto partitions_of(Cache& cache, shard_id shard) {
 /// Several repair rounds, by when the other replicas and the origins have had a change.
 constexpr millis quiet_after_ms = 10'000;
 
+/// What was refused stays out of the log, or a restart would take it.
+std::string log_row(const partition& merged, std::string_view records, const merge_options& options) {
+  const bool lost_deliveries = options.from_viewers && options.answer->deliveries_unstored();
+  const bool refused = lost_deliveries || (options.from_viewers && has_refusal(*options.answer));
+  std::string row = refused ? merged.pack_named(records) : std::string(records);
+  if (lost_deliveries) {
+    pack_mark(row, refused_deliveries);
+  }
+  return row;
+}
+
 }  // namespace
 
 partition_store::partition_store(util::scheduler& clock, store::disk& disk, storage_limits limits,
@@ -75,8 +86,6 @@ bool partition_store::merge(const partition_id& name, std::string_view records,
   const std::uint64_t erasures = target.contents->erasures();
   if (target.contents->merge(records, options)) {
     log_holds_erased_ |= target.contents->erasures() != erasures;
-    // Refused runs stay out of the log, or a restart would take them.
-    const bool refused = options.from_viewers && has_refusal(*options.answer);
     target.unsaved = true;
     target.quiet_from_ms = clock_.now_ms() + quiet_after_ms;
     log_bytes_ += records.size();
@@ -84,7 +93,7 @@ bool partition_store::merge(const partition_id& name, std::string_view records,
       stamp_.raise();
     }
     wal_.log(disk_keys::make(disk_keys::log, log_serial_++, name.first, name.second),
-             refused ? target.contents->pack_named(records) : std::string(records));
+             log_row(*target.contents, records, options));
   } else if (is_new) {
     cache_.erase(found);
   }
