@@ -90,14 +90,13 @@ control_ref admitted_part(const control_ref& given, const record& held, bool rec
   return control_ref(std::move(admitted));
 }
 
-/// Whether the session's end leaves out a delivery that is in neither figure. It cannot be taken, since a
-/// session that replaced this one may earn the same segment.
+/// Whether the session's end has left out a delivery that is in neither figure. It cannot be taken, since a
+/// session that replaced this one may earn the same segment. `held` has the admitted part already.
 bool loses_deliveries(std::span<const run> given, const record& held) {
   if (given.empty() || given.back().last < held.control.ended_from()) {
     return false;
   }
-  const run_list uncounted = runs_without(given, united(held.runs, held.control->delivered));
-  return !uncounted.empty() && uncounted.back().last >= held.control.ended_from();
+  return !runs_without(given, united(held.runs, held.control->delivered)).empty();
 }
 
 /// Runs come in order, so most are in the same stretch as the one before.
@@ -162,12 +161,8 @@ bool partition::merge(std::string_view records, const merge_options& options) {
       continue;
     }
     record& held = found->second;
-    if (options.from_viewers && !closed && loses_deliveries(given.control->delivered, held)) {
-      options.answer->set_deliveries_unstored(true);
-      learned |= merge_mark(refused_deliveries);
-    }
     learned |= options.from_viewers && !given.control.empty()
-                   ? merge_control(reader.key(), held.control, admitted_part(given.control, held, closed))
+                   ? merge_fresh_control(reader.key(), held, given.control, closed, *options.answer)
                    : merge_control(reader.key(), held.control, given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
     const auto refused_from =
@@ -248,6 +243,16 @@ bool partition::merge_control(const session_key& key, control_ref& held, const c
   }
   held = control_ref(std::move(both));
   return true;
+}
+
+bool partition::merge_fresh_control(const session_key& key, record& held, const control_ref& given,
+                                    bool receipts_closed, wire::answer& answer) {
+  bool learned = merge_control(key, held.control, admitted_part(given, held, receipts_closed));
+  if (!receipts_closed && loses_deliveries(given->delivered, held)) {
+    answer.set_deliveries_unstored(true);
+    learned |= merge_mark(refused_deliveries);
+  }
+  return learned;
 }
 
 bool partition::merge_preferences(const session_key& key, preferences& held, const preferences& given) {

@@ -78,6 +78,8 @@ class partition {
   bool merge_mark(const partition_mark& given);
   bool merge_member(const session_key& key, const member_update& given);
   bool merge_control(const session_key& key, control_ref& held, const control_ref& given);
+  bool merge_fresh_control(const session_key& key, record& held, const control_ref& given,
+                           bool receipts_closed, wire::answer& answer);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
   /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.
