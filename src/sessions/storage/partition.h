@@ -32,7 +32,8 @@ using bucket_digests = std::array<std::uint64_t, bucket_count>;
 struct merge_options {
   /// Gets an update for each record whose preferences are newer here, or whose session has ended.
   wire::answer* answer = nullptr;
-  /// The runs are fresh acknowledgements, which are refused past a session's end. Needs `answer`.
+  /// The runs and deliveries are fresh, and are refused past a session's end. Needs `answer`, which gets
+  /// `deliveries_unstored` if that has left the mark `refused_deliveries`.
   bool from_viewers = false;
   /// New acknowledgements are refused for every session. Once a bill has been begun, repeats are as well.
   bool receipts_closed = false;
@@ -77,6 +78,8 @@ class partition {
   bool merge_mark(const partition_mark& given);
   bool merge_member(const session_key& key, const member_update& given);
   bool merge_control(const session_key& key, control_ref& held, const control_ref& given);
+  bool merge_fresh_control(const session_key& key, record& held, const control_ref& given,
+                           bool receipts_closed, wire::answer& answer);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
   /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.
