@@ -129,7 +129,9 @@ def burst(found: Recording, report: Report, edges: list[Edge], begin: int, end: 
     def pick(values: Iterable[float]) -> float:
         return rank(values, 0.5 if begin == STEADY else 1)
 
-    uploads = segments(report, "at_s", begin, end if begin == STEADY else begin + 2)
+    span = (begin, end if begin == STEADY else begin + 2)
+    uploads, upload_ms = segments(report, "at_s", *span), segments(report, "publish_ms", *span)
+    seals = [at + min(ms / 1e3, 2) for at, ms in zip(uploads, upload_ms)]
     seconds = range(begin + 2, end + 1, 2)
     lag = {e.name: median(found.feed_lag_ms.at(e.site, at) for at in seconds) / 1e3 for e in edges}
     delay = {e.name: pick(e.metrics.at("delay_seconds", at) for at in seconds) for e in edges}
@@ -140,19 +142,25 @@ def burst(found: Recording, report: Report, edges: list[Edge], begin: int, end: 
         f" edges {spread([1e3 * s for s in delay.values()])} feed {spread([1e3 * s for s in lag.values()])}"
         f" both {spread([1e3 * s for s in done.values()])} viewers {'/'.join(waits)}"
     )
-    yield " to90 " + shares(found, [(e, at, at + most_s) for e in edges for at in uploads])
+    yield " to90 " + shares(found, [(e, at, at + most_s) for e in edges for at in seals])
     idle = []
     for stage in range(3):
         marks = {name: (0, lag[name], min(done[name], most_s), most_s)[stage : stage + 2] for name in lag}
-        spans = [(e, at + marks[e.name][0], at + marks[e.name][1]) for e in edges for at in uploads]
+        spans = [(e, at + marks[e.name][0], at + marks[e.name][1]) for e in edges for at in seals]
         idle.append(sum(to - since - e.threads.growth("ran", since, to) for e, since, to in spans))
     yield (
-        f" idle feed/mid/done {'/'.join(f'{100 * s / most_s / len(edges) / len(uploads):.0f}' for s in idle)}"
-        f" viewers' cores {busy(found, found.layout['worker'], [(at, at + most_s) for at in uploads])}"
+        f" idle feed/mid/done {'/'.join(f'{100 * s / most_s / len(edges) / len(seals):.0f}' for s in idle)}"
+        f" viewers' cores {busy(found, found.layout['worker'], [(at, at + most_s) for at in seals])}"
+    )
+    step_s = (most_s + min(median(upload_ms) / 1e3, 2)) / 8
+    steps = [[(at + n * step_s, at + (n + 1) * step_s) for at in uploads] for n in range(12)]
+    profile = (mean(e.threads.growth("ran", *s) for e in edges for s in spans) / step_s for spans in steps)
+    yield f" upload {median(upload_ms):.0f} by {1e3 * step_s:.0f}ms: " + " ".join(
+        f"{100 * p:.0f}" for p in profile
     )
     order = sorted(edges, key=lambda e: done[e.name])
     for edge in (order[0], order[len(order) // 2], *order[-3:]):
-        ran = mean(edge.threads.growth("ran", at, at + done[edge.name]) for at in uploads)
+        ran = mean(edge.threads.growth("ran", at, at + done[edge.name]) for at in seals)
         made = edge.metrics.growth("composites_total", begin, end) * 2 / (end - begin)
         yield (
             f"  {edge.name} {1e3 * lag[edge.name]:.0f}+{1e3 * delay[edge.name]:.0f}"
@@ -166,7 +174,7 @@ def outcome(report: Report) -> Iterator[str]:
     yield (
         f"peak {report['peak_viewers']} head {report['worst_window_p99_ms']} good {report['good_share']:.5f}"
         f" late {report['late']} plain {report['plain_answers']} refused {report['joins_refused']}"
-        f" broken {broken} {report['failure']}"
+        f" broken {broken} complete {report['complete']}"
     )
     lags = [ms for ms in report["by_second"]["totals_lag_ms"] if ms]
     yield f"imp {counts['acknowledged']}/{counts['confirmed']}/{counts['counted']} age {spread(lags)}"
@@ -176,7 +184,7 @@ def outcome(report: Report) -> Iterator[str]:
     for name in ("late", "plain", "joins_refused"):
         if seconds := [second for second, count in enumerate(report["by_second"][name]) if count]:
             yield f"{name} in {seconds[0]}-{seconds[-1]} s"
-    yield from [each["detail"][:170] for each in report["findings"] if each["kind"] in broken][:1]
+    yield from [each["detail"][:260] for each in report["findings"] if each["kind"] in broken][:1]
 
 
 def phases(found: Recording, report: Report, surge_s: int) -> Iterator[str]:
@@ -202,10 +210,17 @@ def phases(found: Recording, report: Report, surge_s: int) -> Iterator[str]:
         )
     )
     yield from burst(found, report, edges, STEADY, GOAL)
+    hosts = [edge for edge in left if edge.metrics.growth("displaced_total", KILL, SETTLED) > 0]
     displaced = (segments(report, f"displaced_{p}_ms", KILL, KILL + 2)[0] for p in ("p50", "max"))
     yield (
-        f"LOSS s {spread([finished_s(e, 'displaced_total', KILL, SETTLED) for e in left], 2)}"
+        f"LOSS s {spread([finished_s(e, 'displaced_total', KILL, SETTLED) for e in hosts], 2)} of {len(hosts)}"
         f" moved {report['displaced_viewers']} {'/'.join(map(str, displaced))} {report['displaced_max_ms']}"
+    )
+    files = max(value for e in left for _, value in e.metrics.between("http_connections", 0, SETTLED))
+    opened = report["by_second"]["connections"]
+    yield (
+        f" {shares(found, [(edge, KILL, KILL + 4) for edge in left])} most open {files:.0f}"
+        f" opened {sum(opened[STEADY:GOAL])}/{sum(opened[KILL : KILL + 4])} hedges {report['hedges']}"
     )
     yield from burst(found, report, left, KILL, SETTLED)
 
