@@ -213,7 +213,8 @@ def phases(found: Recording, report: Report, surge_s: int) -> Iterator[str]:
     hosts = [edge for edge in left if edge.metrics.growth("displaced_total", KILL, SETTLED) > 0]
     displaced = (segments(report, f"displaced_{p}_ms", KILL, KILL + 2)[0] for p in ("p50", "max"))
     yield (
-        f"LOSS s {spread([finished_s(e, 'displaced_total', KILL, SETTLED) for e in hosts], 2)} of {len(hosts)}"
+        f"LOSS s {spread([finished_s(e, 'displaced_total', KILL, SETTLED) for e in hosts], 2)}"
+        f" of {len(hosts)}"
         f" moved {report['displaced_viewers']} {'/'.join(map(str, displaced))} {report['displaced_max_ms']}"
     )
     files = max(value for e in left for _, value in e.metrics.between("http_connections", 0, SETTLED))
