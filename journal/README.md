@@ -50,6 +50,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [https-joins](https-joins.md) | What a join costs over HTTPS | |
 | [tls-records](tls-records.md) | Sealing TLS records directly | |
 | [roofline](roofline.md) | How near the least possible cost a viewer is | |
+| [where-the-time-goes](where-the-time-goes.md) | A short final on 15 edges beside the hardware's limit, and where it breaks | |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.5.0 cost an edge | |
 | [speed-after-the-rewrite](speed-after-the-rewrite.md) | Finding why the delivery core was slower | Its figures, by [roofline](roofline.md) |
 | [burst-goals](burst-goals.md) | The profile behind each of seven speed goals | Its figures and its floor, by [roofline](roofline.md) |

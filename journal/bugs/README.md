@@ -6,9 +6,11 @@ An entry that is not marked open may still end with a part that remains.
 | Entry | Bug | State |
 |---|---|---|
 | [a-change-stalled-the-module](a-change-stalled-the-module.md) | On a modest line, a change of preferences stopped the picture |  |
+| [a-drain-sends-others-to-the-cdn](a-drain-sends-others-to-the-cdn.md) | A drain sends other edges' viewers to the CDN | Open |
 | [a-few-slow-lines-closed-the-network](a-few-slow-lines-closed-the-network.md) | Three viewers' own lines made every site refuse joins | Partly open |
 | [a-little-late-meant-nothing-for-seconds](a-little-late-meant-nothing-for-seconds.md) | A segment that came 0.5 s late left some viewers with no video for 8 s |  |
 | [a-move-waited-for-a-late-viewer](a-move-waited-for-a-late-viewer.md) | Viewers starved beside edges with room |  |
+| [a-starved-feed-failed-the-modules-test](a-starved-feed-failed-the-modules-test.md) | A starved feed failed the test of the module's lateness |  |
 | [absent-edge-blocked-features](absent-edge-blocked-features.md) | One absent edge blocked blackouts, protected matches and named events |  |
 | [ad-decisions-turned-a-lost-site-into-an-outage](ad-decisions-turned-a-lost-site-into-an-outage.md) | With an ad server, one lost site took down the rest |  |
 | [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
@@ -87,12 +89,14 @@ An entry that is not marked open may still end with a part that remains.
 | [creative-withdrawn-as-a-break-began](creative-withdrawn-as-a-break-began.md) | In parts, a creative could be withdrawn from a break that had been started |  |
 | [cue-ended-the-operators-break](cue-ended-the-operators-break.md) | A source's return ended the operator's break |  |
 | [cut-off-edge-served-an-old-copy](cut-off-edge-served-an-old-copy.md) | A cut-off edge went on serving a copy of its ledger |  |
+| [cut-off-encoder-made-no-key-frames](cut-off-encoder-made-no-key-frames.md) | An encoder that was cut off while live could not take over in mid-segment |  |
 | [cut-off-gateway-stopped-old-video](cut-off-gateway-stopped-old-video.md) | One edge that reached no origin stopped its site's old video |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
 | [damaged-page-passed-for-whole](damaged-page-passed-for-whole.md) | A list with a damaged page passed for whole, and lifted revocations | Partly open |
 | [dash-listed-lost-segments](dash-listed-lost-segments.md) | DASH listed segments that the archive had lost |  |
 | [dash-stopped-at-a-gap-in-one-track](dash-stopped-at-a-gap-in-one-track.md) | dash.js and Shaka stopped for good at a gap in one track | Partly open |
+| [dead-edge-claimed-the-cdns-segments](dead-edge-claimed-the-cdns-segments.md) | An ad's tail earned after its start had come from the CDN |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
 | [default-port-had-no-standby](default-port-had-no-standby.md) | An edge on port 443 got no standby alarm |  |
 | [deleted-break-blocked-later-cues](deleted-break-blocked-later-cues.md) | A break that was ended by hand blocked later cues |  |
@@ -131,6 +135,7 @@ An entry that is not marked open may still end with a part that remains.
 | [empty-fragment-reordered-tracks](empty-fragment-reordered-tracks.md) | A fragment with no samples changed the order of a segment's tracks |  |
 | [empty-parameter-set-was-read](empty-parameter-set-was-read.md) | A slate read past an empty parameter set |  |
 | [empty-stores-list-undid-an-erasure](empty-stores-list-undid-an-erasure.md) | A restore undid an erasure if the new hosts had been started first |  |
+| [ended-session-lost-its-last-deliveries](ended-session-lost-its-last-deliveries.md) | An ended session lost its last deliveries, and `delivered` did not say so | Partly open |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
 | [erased-member-counts-as-several](erased-member-counts-as-several.md) | Open: a report counts each session of an erased member as a member | Partly open |
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
@@ -294,6 +299,7 @@ An entry that is not marked open may still end with a part that remains.
 | [module-stopped-at-a-gap](module-stopped-at-a-gap.md) | The module stopped for good at a gap in the archive |  |
 | [moment-ignored-its-sponsors-countries](moment-ignored-its-sponsors-countries.md) | A moment showed a sponsor outside its countries |  |
 | [monitor-refused-reads](monitor-refused-reads.md) | The monitor's token was refused for some of the operator's reads |  |
+| [moved-and-removed-edge-served-again](moved-and-removed-edge-served-again.md) | An edge that was moved and then removed served again after `recover empty` | Partly open |
 | [moved-or-touching-cues](moved-or-touching-cues.md) | A moved cue gave two breaks, and a touching one gave none |  |
 | [movers-were-counted-nowhere](movers-were-counted-nowhere.md) | Viewers who had moved were counted nowhere for some seconds |  |
 | [moving-viewer-flooded-the-ad-server](moving-viewer-flooded-the-ad-server.md) | A viewer who kept changing edge made the ad server be asked each time |  |
@@ -395,6 +401,7 @@ An entry that is not marked open may still end with a part that remains.
 | [recovery-waited-for-an-absent-machine](recovery-waited-for-an-absent-machine.md) | Shards waited for a machine that would never come, and `remove` could not excuse it |  |
 | [redirect-taken-for-stored](redirect-taken-for-stored.md) | A bucket's redirect was taken for "stored" |  |
 | [redirected-to-a-silent-edge](redirected-to-a-silent-edge.md) | A full edge redirected stock players to a site that had just gone silent |  |
+| [redirects-dropped-the-query](redirects-dropped-the-query.md) | Redirects dropped `cdn=1`, and the next edge's link overfilled |  |
 | [redirects-for-a-lease-went-to-frozen-edges](redirects-for-a-lease-went-to-frozen-edges.md) | An edge with no lease redirected its viewers to frozen or equally slow edges |  |
 | [refilled-edge-healthy-before-its-flush](refilled-edge-healthy-before-its-flush.md) | An edge was healthy before its disk held what it had recovered |  |
 | [refused-crowd-took-the-room-for-a-lost-site](refused-crowd-took-the-room-for-a-lost-site.md) | A refused crowd took the room for a lost site |  |
@@ -511,6 +518,7 @@ An entry that is not marked open may still end with a part that remains.
 | [second-hedge-came-past-the-deadline](second-hedge-came-past-the-deadline.md) | With its site and first fallback silent, the player module could get a segment over 2 s late |  |
 | [second-loss-of-disks-unreported](second-loss-of-disks-unreported.md) | A second loss of most of a shard's disks was not reported |  |
 | [second-restore-forgot-every-member](second-restore-forgot-every-member.md) | After one restore with no list, every later restore forgot every member |  |
+| [second-restore-undid-a-paged-erasure](second-restore-undid-a-paged-erasure.md) | A second restore undid an erasure that was in a page |  |
 | [second-restore-wrote-nothing](second-restore-wrote-nothing.md) | A second restore said "Restored", and wrote nothing |  |
 | [second-upgrade-raised-a-false-rollback](second-upgrade-raised-a-false-rollback.md) | A second try at an upgrade raised a false rollback | Partly open |
 | [second-yellow-stayed-on-air](second-yellow-stayed-on-air.md) | "Second yellow card" stayed on air after the first card was taken back |  |
@@ -538,7 +546,9 @@ An entry that is not marked open may still end with a part that remains.
 | [silent-tracker-held-up-all-beacons](silent-tracker-held-up-all-beacons.md) | One silent tracker held up everyone else's beacons |  |
 | [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
 | [site-drain-missed-a-new-edge](site-drain-missed-a-new-edge.md) | `drain SITE` said "safe to stop" while a new edge there served |  |
+| [slate-outranks-an-ad-fetched-again](slate-outranks-an-ad-fetched-again.md) | An edge's own slate outranks an ad's start that was fetched again elsewhere | Open |
 | [slates-of-avc3-and-mp3](slates-of-avc3-and-mp3.md) | A blackout refused `avc3` video, and put AAC in an MP3 track |  |
+| [slates-overfill-a-link](slates-overfill-a-link.md) | Slates overfill a link that was carrying its audience | Open |
 | [slow-bucket-lost-video](slow-bucket-lost-video.md) | A bucket that was slow or down lost video |  |
 | [slow-bucket-served-one-segment-at-a-time](slow-bucket-served-one-segment-at-a-time.md) | With a slow bucket, a site fetched one old segment at a time |  |
 | [slow-disk-under-etcds-leader](slow-disk-under-etcds-leader.md) | One slow disk under etcd's leader made video late for every viewer |  |
@@ -564,6 +574,7 @@ An entry that is not marked open may still end with a part that remains.
 | [squeeze-keeps-too-few-on-time](squeeze-keeps-too-few-on-time.md) | A squeeze keeps under a third of the simplest players who fit on time | Open |
 | [stale-choices-crossed-a-full-link](stale-choices-crossed-a-full-link.md) | A response that a full link held up showed choices that were over 4 s old | Open |
 | [stale-copy-of-the-matches](stale-copy-of-the-matches.md) | A node answered from an old copy of the matches as if it were current |  |
+| [stale-edge-heard-an-old-host](stale-edge-heard-an-old-host.md) | An edge with stale settings took another's old host for a replica |  |
 | [stale-origin-hid-a-rollback](stale-origin-hid-a-rollback.md) | An edge's rollback went unnoticed if a stale origin answered first, or none did in time | Partly open |
 | [stale-read-kept-an-origin-out](stale-read-kept-an-origin-out.md) | One stale read from etcd would keep an origin out, or be believed | Partly open |
 | [stall-closed-a-segment-short](stall-closed-a-segment-short.md) | A stall of 1.7 s lost the rest of a segment in parts |  |
@@ -597,6 +608,7 @@ An entry that is not marked open may still end with a part that remains.
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
 | [test-read-the-clock-too-soon](test-read-the-clock-too-soon.md) | A test read the clock before the answer that it compared with it |  |
 | [the-balancer-of-up-dropped-content-encoding](the-balancer-of-up-dropped-content-encoding.md) | The balancer of `touchline up` dropped `Content-Encoding` |  |
+| [the-cdn-was-a-third-redirect](the-cdn-was-a-third-redirect.md) | The redirect to the CDN was the third, and VLC stopped |  |
 | [the-map-only-grows](the-map-only-grows.md) | The map, the settings and the log of revocations only grow | Open |
 | [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines looked like a first start |  |
 | [timeline-had-no-goals](timeline-had-no-goals.md) | The timeline listed no goals unless the match had an archive |  |
@@ -604,6 +616,7 @@ An entry that is not marked open may still end with a part that remains.
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
 | [told-to-wait-for-a-silent-edge](told-to-wait-for-a-silent-edge.md) | A viewer waited 8 s for an edge that had gone silent | Partly open |
 | [top-speed-was-the-cap](top-speed-was-the-cap.md) | Real tracking gave most players a top speed of 45.0 km/h |  |
+| [total-fell-in-an-ad-break](total-fell-in-an-ad-break.md) | An edge's total fell as an ad break began |  |
 | [totals-dated-by-an-old-copy](totals-dated-by-an-old-copy.md) | An origin that had just got etcd back gave totals that were dated 25 days ago |  |
 | [track-names-that-count-on](track-names-that-count-on.md) | With 11 or more tracks, viewers got another language's commentary |  |
 | [tracking-held-too-briefly](tracking-held-too-briefly.md) | Tracking was held back less than intended, and its test had been loosened |  |
@@ -615,6 +628,7 @@ An entry that is not marked open may still end with a part that remains.
 | [twin-far-ahead-lost-segments](twin-far-ahead-lost-segments.md) | A twin that ran far ahead lost segments |  |
 | [twin-takeover-counted-as-a-break](twin-takeover-counted-as-a-break.md) | A twin's takeover counted as a discontinuity |  |
 | [twin-takeover-counted-as-a-discontinuity](twin-takeover-counted-as-a-discontinuity.md) | A twin's takeover counts in a match's gauge of discontinuities |  |
+| [twin-went-back-over-a-closed-hole](twin-went-back-over-a-closed-hole.md) | A twin took the picture back over a hole that the live one had closed | Partly open |
 | [twins-by-a-black-frame](twins-by-a-black-frame.md) | A black frame made twins of two sources |  |
 | [twins-lost-frames-after-a-shared-outage](twins-lost-frames-after-a-shared-outage.md) | Twins in parts lost frames after an outage that both shared |  |
 | [twins-picture-came-with-its-silence](twins-picture-came-with-its-silence.md) | A twin's picture came with its silence, although the other had the sound | Partly open |
