@@ -77,6 +77,13 @@ class match_with_ads {
     cluster.world.run_for(5000);
   }
 
+  /// From now on it is a session of which no replica has heard, as after they have all restarted.
+  void be_forgotten() {
+    session_claims other = session();
+    ++other.session.random;
+    token_ = cluster.edges[0].core.context().signer.token_for(other);
+  }
+
   [[nodiscard]] session_claims session() const {
     return cluster.edges[0].core.context().signer.read_token(token_).value();
   }
@@ -145,9 +152,10 @@ class match_with_ads {
     }
   }
 
-  /// Of the next segment, at the first edge.
-  simulated_connection::answer get_track(track_id track, country_code country = {}, bool head_only = false) {
-    simulated_edge& at = cluster.edges[0];
+  /// Of the next segment.
+  simulated_connection::answer get_track(track_id track, country_code country = {}, bool head_only = false,
+                                         node_id edge = 0) {
+    simulated_edge& at = cluster.edges[edge];
     simulated_connection& line = connections_.emplace_back();
     const session_claims session = this->session();
     at.core.segments().get({{.head_only = head_only, .query = "hops=2"},
@@ -634,11 +642,11 @@ struct ads_beside_a_cdn : match_with_ads {
     cluster.edges[0].core.context().cdn.set_working(true);
     ASSERT_THAT(get(0, next++, "cdn=1").headers, HasSubstr("Touchline-Video"));
   }
-  /// The first edge dies, and another sends the next segment.
-  bool earns_after_a_failover() {
+  /// The first edge dies, and another sends the next segment. That has the match if it has heard of a miss.
+  bool earns_after_a_failover(std::string_view shown = "house") {
     cluster.silence(0);
     const std::string box = get(1, next++, "").viewer_box;
-    EXPECT_EQ(ad_in(box), "house");
+    EXPECT_EQ(ad_in(box), shown);
     return box.find("receipt") != std::string::npos;
   }
 };
@@ -666,7 +674,7 @@ TEST(ad_failover, nor_does_it_under_the_claim_of_an_edge_that_died_earlier) {
   match.begin_break();
   match.watch_by_cdn();
   match.cluster.world.run_for(10);
-  EXPECT_FALSE(match.earns_after_a_failover());
+  EXPECT_FALSE(match.earns_after_a_failover(""));
 }
 
 TEST(ad_failover, one_that_was_begun_on_the_way_back_from_the_cdn_earns_there) {
@@ -988,6 +996,7 @@ TEST_F(past_break, a_retry_after_a_failover_does_not_show_how_far_the_viewer_had
 
 TEST_F(past_break, an_ad_that_the_replicas_know_nothing_of_earns_at_every_edge) {
   match.join();
+  match.be_forgotten();
   match.cluster.world.run_for(edge::place_lifetime_ms);
   play(1, {3});
   EXPECT_TRUE(play(2, {4}));
@@ -1000,8 +1009,114 @@ TEST(ad_failover, so_does_one_that_ran_at_the_join_if_the_viewer_has_had_time_to
   const segment_number first = match.next;
   match.cluster.world.run_for(7 * segment_period_ms);
   match.join(first + 2);
+  match.be_forgotten();
   match.cluster.world.run_for(edge::place_lifetime_ms);
   EXPECT_THAT(match.get(1, first + 4, "").viewer_box, HasSubstr("receipt"));
+}
+
+TEST(ad_failover, and_one_that_began_just_after_the_join) {
+  match_with_ads match(1);
+  match.put_plan(R"({"ads":[{"creative":"house"}]})");
+  match.begin_break();
+  const segment_number first = match.next;
+  match.cluster.world.run_for(4 * segment_period_ms);
+  match.join(first);
+  match.be_forgotten();
+  match.next = first + 4;
+  EXPECT_EQ(receipts_in_tail(match, 1, first), 3);
+}
+
+TEST(ad_failover, a_session_whose_first_picture_comes_late_earns_no_tail_at_any_edge) {
+  for (const millis late_ms : {edge::place_lifetime_ms / 2, 2 * edge::place_lifetime_ms}) {
+    for (node_id at = 0; at < edge_count; ++at) {
+      match_with_ads match(1);
+      match.cluster.world.run_for(late_ms);
+      match.begin_break();
+      const segment_number first = std::exchange(match.next, match.next + 4);
+      match.cluster.world.run_for(4 * segment_period_ms);
+      EXPECT_EQ(receipts_in_tail(match, at, first), 0) << late_ms << " " << at;
+      match.next = first;
+      EXPECT_EQ(receipts_in_tail(match, at, first), 5) << "it went back to the start";
+    }
+  }
+}
+
+TEST_F(past_break, a_replay_bill_earns_for_its_sponsor_where_the_ad_was) {
+  match.replace_creative("house");  // a replay bill's are all withdrawn
+  ASSERT_FALSE(play(0, {0}));
+  match.cluster.edges[0]
+      .feed.match(simulated_cluster::match)
+      .info.set_replay_of(simulated_cluster::match + 1);
+  for (segment_number into = 0; into < ad_segments; ++into) {
+    EXPECT_THAT(match.get(0, first + into, "").viewer_box,
+                ::testing::AllOf(HasSubstr("receipt"), Not(HasSubstr("ads"))));
+  }
+}
+
+/// The first edge has heard the second's claim, and goes on before its own next round.
+TEST(slates, an_ad_that_began_with_one_at_another_edge_earns_nothing_in_spite_of_that_edges_claim) {
+  for (const bool waits : {false, true}) {
+    match_with_ads match(1);
+    match.shorten_house_ad(4);
+    match.put_plan(R"({"ads":[{"creative":"house"}]})");
+    match.begin_break();
+    const segment_number first = match.next;
+    match.cluster.world.run_for(ad_segments * segment_period_ms);
+    match.get(1, first - 2, "");
+    match.cluster.world.run_for(200);
+    match.get(0, first - 1, "");
+    match.cluster.world.run_for(200);
+    model::catalogue& choices =
+        *match.cluster.edges[1].feed.match(simulated_cluster::match).info.mutable_choices();
+    choices.mutable_rights()->add_countries("US");
+    ASSERT_THAT(match.get_track(0, {{'U', 'S'}}, false, 1).headers, HasSubstr("Blackout"));
+    match.cluster.world.run_for(100);
+    for (segment_number into = 1; into < 4; ++into) {
+      EXPECT_THAT(match.get(0, first + into, "").viewer_box,
+                  ::testing::AllOf(HasSubstr("house"), Not(HasSubstr("receipt"))))
+          << into;
+      match.cluster.world.run_for(waits ? segment_period_ms : 0);
+    }
+  }
+}
+
+TEST(ad_failover, one_who_had_the_match_for_an_ads_start_keeps_it_at_the_next_edge) {
+  for (const bool sound_first : {false, true}) {
+    match_with_ads match(1, 1);
+    match.separate_the_sound();
+    match.settle_at(1);
+    match.begin_break();
+    for (int index = 0; index < 3; ++index) {
+      ASSERT_EQ(match.watch(1), "");
+    }
+    match.cluster.world.run_for(segment_period_ms);
+    if (sound_first) {
+      ASSERT_EQ(match.get_track(1).status, 200);
+    }
+    for (int index = 3; index < ad_segments; ++index) {
+      EXPECT_EQ(match.watch(0), "") << index << " " << sound_first;
+    }
+  }
+}
+
+TEST(ad_failover, one_who_goes_back_to_the_start_that_it_missed_gets_the_whole_ad_at_two_edges) {
+  match_with_ads match(1, 2);
+  match.put_plan(R"({"ads":[{"creative":"house"}]})");
+  match.begin_break();
+  const segment_number first = match.next;
+  for (int index = 0; index <= ad_segments; ++index) {
+    ASSERT_EQ(match.watch(2), "");
+  }
+  std::vector<segment_number> earned;
+  for (segment_number into = 0; into < ad_segments; ++into) {
+    const std::string box = match.get(into % 2, first + into, "").viewer_box;
+    EXPECT_THAT(box, HasSubstr("house")) << into;
+    if (box.find("receipt") != std::string::npos) {
+      earned.push_back(into);
+    }
+    match.cluster.world.run_for(50);
+  }
+  EXPECT_THAT(earned, ElementsAre(0, 2, 4, 6, 7));
 }
 
 TEST(ad_failover, the_end_of_a_short_ad_earns_only_if_its_start_is_asked_for_too) {

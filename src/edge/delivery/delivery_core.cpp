@@ -3,6 +3,7 @@
 #include <set>
 
 #include "placement/failover_policy.h"
+#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
 
@@ -91,6 +92,11 @@ void delivery_core::reserve(const placement::viewer_slot& viewer, bool just_join
     slot = &viewers_.take(viewer.session, just_joined);
     if (const feed::match* match = edge_.feed.find(viewer.session.match)) {
       slot->follow(*match);
+      if (just_joined && !match->info.choices().advertising().creatives().empty()) {
+        slot->pictures = std::make_shared<sessions::pictures_sent>(edge_.clock.now_ms(), true);
+        slot->pictures->note_join();
+        edge_.sessions.share_pictures(slot->lease, slot->pictures, nullptr);
+      }
     }
     slot->place.choice = viewer.choice;
   }

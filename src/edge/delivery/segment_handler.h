@@ -123,6 +123,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool needs_past(const segment_request& request, const model::ad_break& pause,
                                 bool jumps) const;
   void note_old_edges();
+  void await_past(id which, millis at_least_ms);
   void settle_past(id which, segment_request::past_check outcome);
   void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.

@@ -3,7 +3,6 @@
 #include "ads/pod.h"
 #include "ads/tracking.h"
 #include "edge/delivery/segment_handler.h"
-#include "edge/routes/join_handler.h"
 #include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
@@ -18,13 +17,15 @@ constexpr millis catching_up_ms = 90'000;
 /// After that, video goes on without the replicas' word.
 constexpr millis max_past_wait_ms = 400;
 
-/// Null unless the segment is in a break, and the session gets ads. It lasts until the feed next changes.
+/// Null unless the segment is in a break, and the session gets ads, which none on a replay bill does.
+/// It lasts until the feed next changes.
 const model::ad_break* break_of(const session_claims& session, const feed::match& match,
                                 segment_number number, const feed::held_seal* held) {
   // Until the segment is sealed, the catalogue is the best guess.
   const model::ad_break& pause =
       held != nullptr ? held->sealed.ad_break() : match.info.choices().advertising().latest_break();
-  return ads::covers(pause, number) && !session.sponsors.allows_none() ? &pause : nullptr;
+  const bool gets_ads = !session.sponsors.allows_none() && match.info.replay_of() == 0;
+  return gets_ads && ads::covers(pause, number) ? &pause : nullptr;
 }
 
 const model::ad_break* break_of(const segment_request& request) {
@@ -51,9 +52,15 @@ segment_number first_of_ad(const segment_request& request, const ad_window& due)
   return ads::first_segment_of(request.match->info.choices().advertising(), due, request.number);
 }
 
+/// In place of an ad, from any edge. Of sound, an edge knows only what it has sent itself.
+bool had_match_in(const viewer_slot& viewer, segment_number first, segment_number end) {
+  return viewer.ads.had_any(ads_sent::content::match, first, end) ||
+         (viewer.pictures && viewer.pictures->had_match_in(first, end));
+}
+
 /// The viewer was sent the match for a part of that ad.
 bool missed_start(const segment_request& request, const ad_window& due) {
-  return request.viewer->ads.had_any(ads_sent::content::match, first_of_ad(request, due), request.number);
+  return had_match_in(*request.viewer, first_of_ad(request, due), request.number);
 }
 
 /// A segment's sound and picture go together, so whichever is sent first decides for both. Its later
@@ -84,16 +91,6 @@ std::optional<segment_number> first_lacking(const segment_request& request, segm
     }
   }
   return std::nullopt;
-}
-
-/// Whether a viewer whose first picture here this is cannot have begun an ad unknown to its replicas. They
-/// have had no time to forget one who has just joined.
-bool has_no_unknown_past(const segment_request& request) {
-  const session_claims& session = request.viewer->place.session;
-  const segment_number joined =
-      session.joined != 0 ? session.joined : session.first_receipt + max_receipts_before_join;
-  return request.viewer->joined_here || break_of(request) == nullptr ||
-         (request.match->info.ended_ms() == 0 && request.match->next() <= joined + max_receipts_before_join);
 }
 
 /// The requests for the segments from `lacking` on may yet come.
@@ -136,16 +133,24 @@ void segment_handler::follow_play(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   request.past = past_check::settled;
-  request.followed = !request.match->info.choices().advertising().creatives().empty() && !request.head_only &&
-                     !request.is_audio() && track_carries_ads(request);
-  if (!request.followed) {
+  const bool can_be_ad = !request.match->info.choices().advertising().creatives().empty() &&
+                         !request.head_only && track_carries_ads(request);
+  request.followed = can_be_ad && !request.is_audio();
+  const model::ad_break* pause = can_be_ad ? break_of(request) : nullptr;
+  // Sound that comes first decides for the picture, so it too must know what earlier edges have sent.
+  if (!request.followed && (pause == nullptr || viewer.pictures)) {
     return;
   }
-  const model::ad_break* pause = break_of(request);
   if (!viewer.pictures) {
-    viewer.pictures =
-        std::make_shared<sessions::pictures_sent>(edge_.clock.now_ms(), has_no_unknown_past(request));
+    viewer.pictures = std::make_shared<sessions::pictures_sent>(edge_.clock.now_ms(),
+                                                                viewer.joined_here || pause == nullptr);
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
+  }
+  if (!request.followed) {
+    if (!viewer.quorum_lost) {
+      await_past(which, 0);
+    }
+    return;
   }
   const bool jumps = !viewer.pictures->goes_on_at(request.number);
   const bool gets_ads = !request.by_cdn && !request.needs_slate();
@@ -154,31 +159,38 @@ void segment_handler::follow_play(id which) {
   if (viewer.quorum_lost) {
     request.past = past_check::unanswered;
   } else if (pause != nullptr && (needs_round || needs_past(request, *pause, jumps))) {
-    request.past = past_check::awaited;
     const ad_window due = ads_due(request, *pause).value_or(ad_window{});
     const bool waits_for_start =
         completes_unbegun_ad(request, due) && may_have_overtaken(request, first_of_ad(request, due));
-    const millis until_ms = edge_.clock.now_ms() + (waits_for_start ? overtaking_ms : 0);
-    edge_.sessions.share_pictures(viewer.lease, viewer.pictures, [this, which, until_ms] {
-      edge_.clock.after(std::max<millis>(until_ms - edge_.clock.now_ms(), 0),
-                        [this, which] { settle_past(which, past_check::settled); });
-    });
-    edge_.clock.after(max_past_wait_ms, [this, which] { settle_past(which, past_check::unanswered); });
+    await_past(which, waits_for_start ? overtaking_ms : 0);
   } else if (needs_round) {
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
 }
 
-/// Another edge may have sent what is lacking. If not, the next must not take this one's claim for it.
+void segment_handler::await_past(id which, millis at_least_ms) {
+  segment_request& request = *held_.find(which);
+  request.past = past_check::awaited;
+  const millis until_ms = edge_.clock.now_ms() + at_least_ms;
+  edge_.sessions.share_pictures(request.viewer->lease, request.viewer->pictures, [this, which, until_ms] {
+    edge_.clock.after(std::max<millis>(until_ms - edge_.clock.now_ms(), 0),
+                      [this, which] { settle_past(which, past_check::settled); });
+  });
+  edge_.clock.after(max_past_wait_ms, [this, which] { settle_past(which, past_check::unanswered); });
+}
+
+/// Another edge may have sent what is lacking, or withheld what it claimed. If nobody has sent it, the next
+/// must not take this one's claim for it.
 bool segment_handler::needs_past(const segment_request& request, const model::ad_break& pause,
                                  bool jumps) const {
   const std::optional<ad_window> due = ads_due(request, pause);
-  const std::optional<segment_number> lacking =
-      first_lacking(request, due ? first_of_ad(request, *due) : pause.first_segment());
+  const segment_number first = due ? first_of_ad(request, *due) : pause.first_segment();
+  const bool lacks = first_lacking(request, first).has_value();
   const bool may_count =
       !due || (*due && ads::counter_of(request.match->info.choices().advertising(), *due).has_value());
-  return lacking &&
-         (jumps || (may_count && shows_ads(request.viewer->place.session, *request.match, request.number)));
+  return (lacks && jumps) ||
+         (may_count && (lacks || request.viewer->pictures->awaits_word_of(first, request.number)) &&
+          shows_ads(request.viewer->place.session, *request.match, request.number));
 }
 
 /// An edge of 0.6.0, which states no features, reports no pictures. Its viewers can have paused.
@@ -194,7 +206,8 @@ void segment_handler::settle_past(id which, past_check outcome) {
     return;
   }
   request->past = outcome;
-  if (const model::ad_break* pause = break_of(*request); pause != nullptr && outcome == past_check::settled) {
+  if (const model::ad_break* pause = break_of(*request);
+      pause != nullptr && request->followed && outcome == past_check::settled) {
     request->viewer->pictures->settle_past(pause->first_segment(), request->number);
   }
   if (request->now == step::await_lease) {
@@ -232,8 +245,7 @@ bool segment_handler::shows_ads(const session_claims& session, const feed::match
   }
   return viewer->ads.had_ad(number, false)
       .value_or(can_show && viewer->cdn.source != video_source::cdn &&
-                (due.count > 1 || !viewer->ads.had_any(ads_sent::content::match,
-                                                       ads::first_segment_of(all, due, number), number)));
+                (due.count > 1 || !had_match_in(*viewer, ads::first_segment_of(all, due, number), number)));
 }
 
 std::optional<ad_window> segment_handler::ads_due(const segment_request& request,
@@ -300,7 +312,7 @@ void segment_handler::note_ads_sent(const segment_request& request, const render
   }
   const std::optional<ad_window> due = pause != nullptr ? ads_due(request, *pause) : ad_window{};
   const bool as_due = ready.ads || (due && !*due);
-  viewer.pictures->note_sent(request.number, as_due);
+  viewer.pictures->note_sent(request.number, as_due, ready.slate);
   const bool spoils_ad = !as_due && (!due || !first_lacking(request, first_of_ad(request, *due)));
   if ((ready.ads || spoils_ad) && viewer.pictures->claims_mislead(request.number, as_due)) {
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);

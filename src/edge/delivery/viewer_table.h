@@ -52,7 +52,7 @@ struct viewer_slot {
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
   ads_sent ads;
-  std::shared_ptr<sessions::pictures_sent> pictures;  // null until it asks for one in a match with ads
+  std::shared_ptr<sessions::pictures_sent> pictures;  // null until it joins or plays a match with ads
   millis heard_ms = 0;
   millis period_ms = segment_period_ms;  // a player may be silent for this long between segments
   millis lease_wanted_ms = 0;            // 0 unless a segment is waiting for its lease

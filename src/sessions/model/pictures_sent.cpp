@@ -61,8 +61,9 @@ void insert_segment(segment_ranges& ranges, segment_number number) {
 }  // namespace
 
 picture_report picture_report::from(const wire::picture_report& told) {
-  return {unpacked(told.shown()), unpacked(told.missed()), unpacked(told.claimed()), unpacked(told.lapsed()),
-          unpacked(told.tracked())};
+  return {unpacked(told.shown()),  unpacked(told.missed()),  unpacked(told.claimed()),
+          unpacked(told.lapsed()), unpacked(told.tracked()), unpacked(told.presumed()),
+          unpacked(told.slated()), told.from_join()};
 }
 
 void picture_report::write(wire::picture_report& out) const {
@@ -71,6 +72,9 @@ void picture_report::write(wire::picture_report& out) const {
   pack_ranges(claimed, *out.mutable_claimed());
   pack_ranges(lapsed, *out.mutable_lapsed());
   pack_ranges(tracked, *out.mutable_tracked());
+  pack_ranges(presumed, *out.mutable_presumed());
+  pack_ranges(slated, *out.mutable_slated());
+  out.set_from_join(from_join);
 }
 
 void picture_report::add(const picture_report& more) {
@@ -79,6 +83,9 @@ void picture_report::add(const picture_report& more) {
   unite(claimed, more.claimed);
   unite(lapsed, more.lapsed);
   add_tracked(tracked, more.tracked);
+  unite(presumed, more.presumed);
+  unite(slated, more.slated);
+  from_join |= more.from_join;
 }
 
 void pictures_sent::request_began(segment_number number, bool gets_ads) {
@@ -93,14 +100,17 @@ void pictures_sent::request_ended(segment_number number) {
   under_way_.erase(found);
 }
 
-void pictures_sent::note_sent(segment_number number, bool as_due) {
+void pictures_sent::note_sent(segment_number number, bool as_due, bool slate) {
   for (const segment_range& claim : standing_claims()) {
     if (number <= claim.last + 1) {
       presume_shown(claim.first, number);
     }
   }
-  new_since_lapse_ += holds(known_.shown, number) ? 0 : 1;
+  new_since_lapse_ += holds(known_.shown, number) || holds(known_.presumed, number) ? 0 : 1;
   insert_segment(as_due ? known_.shown : known_.missed, number);
+  if (!as_due && slate) {
+    insert_segment(known_.slated, number);
+  }
 }
 
 bool pictures_sent::take_beacons(segment_number number) {
@@ -117,10 +127,8 @@ void pictures_sent::settle_past(segment_number first, segment_number end) {
 }
 
 void pictures_sent::presume_shown(segment_number first, segment_number end) {
-  for (; first < end; ++first) {
-    if (!has_missed(first)) {
-      insert_segment(known_.shown, first);
-    }
+  if (first < end) {
+    unite(known_.presumed, {{first, end - 1}});
   }
 }
 
@@ -134,11 +142,30 @@ segment_ranges pictures_sent::standing_claims() const {
 
 bool pictures_sent::has_had(segment_number number) const {
   return holds(known_.shown, number) || std::ranges::count(under_way_, number) > 0 ||
-         (holds(standing_claims(), number) && !holds(known_.missed, number));
+         ((holds(known_.presumed, number) || holds(standing_claims(), number)) &&
+          !holds(known_.missed, number));
 }
 
 bool pictures_sent::has_missed(segment_number number) const {
   return holds(known_.missed, number) && !holds(known_.shown, number);
+}
+
+bool pictures_sent::had_match_in(segment_number first, segment_number end) const {
+  for (; first < end; ++first) {
+    if (has_missed(first) && !has_had(first) && !holds(known_.slated, first)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool pictures_sent::awaits_word_of(segment_number first, segment_number end) const {
+  for (; first < end; ++first) {
+    if (holds(known_.claimed, first) && !holds(known_.shown, first) && !holds(known_.missed, first)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool pictures_sent::is_claimed_here(segment_number number) const {
@@ -148,7 +175,8 @@ bool pictures_sent::is_claimed_here(segment_number number) const {
 bool pictures_sent::claims_mislead(segment_number number, bool was_shown) const {
   const bool is_own = holds(reported_claim_, number);
   // A lapsed claim that has ended here stands again at the viewer's next edge.
-  return was_shown ? !is_own : is_own || holds(known_.claimed, number) || holds(known_.lapsed, number);
+  return was_shown ? !is_own || holds(known_.missed, number)
+                   : is_own || holds(known_.claimed, number) || holds(known_.lapsed, number);
 }
 
 bool pictures_sent::goes_on_at(segment_number number) const {
@@ -168,7 +196,9 @@ void pictures_sent::report(wire::picture_report& out, bool still_asking) {
     add_ranges(reported_claim_, claims);
   }
   out.set_since_ms(since_ms_);
-  picture_report{known_.shown, known_.missed, reported_claim_, {}, tracked_untold_}.write(out);
+  picture_report{known_.shown,    known_.missed,   reported_claim_, {},
+                 tracked_untold_, known_.presumed, known_.slated,   join_untold_}
+      .write(out);
 }
 
 void pictures_sent::confirm(const wire::picture_report& told, const std::optional<picture_report>& others) {
@@ -176,8 +206,10 @@ void pictures_sent::confirm(const wire::picture_report& told, const std::optiona
   if (unpacked(told.tracked()) == tracked_untold_) {
     tracked_untold_.clear();
   }
+  join_untold_ &= !told.from_join();
   if (others) {
-    knows_past_ |= !others->shown.empty() || !others->missed.empty();
+    knows_past_ |=
+        others->from_join || !others->presumed.empty() || !others->shown.empty() || !others->missed.empty();
     new_since_lapse_ = others->lapsed == known_.lapsed ? new_since_lapse_ : 0;
     known_.claimed.clear();
     known_.lapsed.clear();

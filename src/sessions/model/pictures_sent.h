@@ -28,11 +28,14 @@ constexpr millis picture_memory_ms = 1'800'000;
 
 /// What one or more edges have said of a session.
 struct picture_report {
-  segment_ranges shown;    // with what was due in them
-  segment_ranges missed;   // with something else in place of an ad
-  segment_ranges claimed;  // they may have been sent since
-  segment_ranges lapsed;   // claimed by edges that have not been heard from for a lease
-  segment_ranges tracked;  // an edge has taken on their beacons
+  segment_ranges shown;     // with what was due in them
+  segment_ranges missed;    // with something else in place of an ad
+  segment_ranges claimed;   // they may have been sent since
+  segment_ranges lapsed;    // claimed by edges that have not been heard from for a lease
+  segment_ranges tracked;   // an edge has taken on their beacons
+  segment_ranges presumed;  // nobody could say, so they are taken as shown unless they prove to be missed
+  segment_ranges slated;    // those of the missed that had a slate, and not the match
+  bool from_join = false;   // it goes back to the session's join, so even an empty one is its whole past
 
   static picture_report from(const wire::picture_report& told);
   void write(wire::picture_report& out) const;
@@ -45,10 +48,13 @@ class pictures_sent {
   /// `knows_past` says that the viewer cannot have come here in mid-ad unknown to its replicas.
   pictures_sent(millis now_ms, bool knows_past) : since_ms_(now_ms), knows_past_(knows_past) {}
 
+  /// The session's URL has yet to be given out. The replicas are told only once, so one that has since
+  /// forgotten the session does not take what it hears next for the whole.
+  void note_join() { join_untold_ = true; }
   /// Each request for a picture begins and ends once, whatever its answer. The last decides about the claim.
   void request_began(segment_number number, bool gets_ads);
   void request_ended(segment_number number);
-  void note_sent(segment_number number, bool as_due);
+  void note_sent(segment_number number, bool as_due, bool slate);
   /// False if an edge is known to have taken on that segment's beacons already.
   bool take_beacons(segment_number number);
   /// The replicas have answered. If nothing is known of the viewer's past even so, it is taken to have had
@@ -58,6 +64,10 @@ class pictures_sent {
   /// It has been sent, is on its way from this edge, or is claimed by another.
   [[nodiscard]] bool has_had(segment_number number) const;
   [[nodiscard]] bool has_missed(segment_number number) const;
+  /// It was sent the match in place of an ad in one of them, and has not had that ad's segment since.
+  [[nodiscard]] bool had_match_in(segment_number first, segment_number end) const;
+  /// One of them is had only by the claim of an edge that can still say what it sent.
+  [[nodiscard]] bool awaits_word_of(segment_number first, segment_number end) const;
   /// The replicas hold this edge's claim for it, and no round has left to withdraw that.
   [[nodiscard]] bool is_claimed_here(segment_number number) const;
   /// Whether an edge that went by the claims would be wrong about an ad's segment, which was sent or was not.
@@ -71,7 +81,6 @@ class pictures_sent {
   void confirm(const wire::picture_report& told, const std::optional<picture_report>& others);
 
  private:
-  /// For segments of which nobody can know. It leaves out those that are known to have been missed.
   void presume_shown(segment_number first, segment_number end);
   /// The other edges' claims that still stand.
   [[nodiscard]] segment_ranges standing_claims() const;
@@ -86,6 +95,7 @@ class pictures_sent {
   segment_ranges reported_claim_;
   segment_ranges confirmed_claim_;
   bool gets_ads_ = false;
+  bool join_untold_ = false;
   bool knows_past_;
 };
 
