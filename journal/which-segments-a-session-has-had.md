@@ -18,7 +18,7 @@ Edges share the fact itself. Each lease round in a match with ads carries the ra
 
 An edge that dies has not told its last few segments. So each round also *claims* the eight after the one that was last asked for, and an ad's picture waits for a round unless the replicas hold a claim that covers it. Live play always stays within its claim, so it needs no round of its own. Other edges take a claim as sent. It ends when the viewer has stopped asking, or, for a failed edge, once three new segments have shown how far it got. Nothing is claimed for a viewer [who gets the CDN's video or slates](bugs/dead-edge-claimed-the-cdns-segments.md).
 
-A segment with an event that finds a gap waits for one round, in case another edge has filled it. If nobody can know, the viewer has the benefit of the doubt: [the manual](../docs/ads.md#counting) lists the cases.
+A segment with an event that finds a gap waits for one round, in case another edge has filled it. So does one that rests on a living edge's claim. What an edge says it has sent [outranks what another presumed](bugs/presumed-segment-outranked-a-slate.md). The edge of a join [tells the replicas of it](bugs/age-of-a-join-stood-for-its-history.md), so an empty history can be told from a lost one. If nobody can know, the viewer has the benefit of the doubt: [the manual](../docs/ads.md#counting) lists the cases.
 
 | Option, by reading | Why it was not built |
 |---|---|
@@ -38,7 +38,7 @@ A model found six ways in which a whole ad still lost events. In each, a rule th
 
 | Story | Cause | Now | Test |
 |---|---|---|---|
-| During an upgrade, a viewer rewinds to an ad that ran at its join | The benefit of the doubt was withheld from any ad that began before the join. | That rule is gone. An empty history is believed only in a session's first five segments. | `so_does_one_that_ran_at_the_join…` |
+| During an upgrade, a viewer rewinds to an ad that ran at its join | The benefit of the doubt was withheld from any ad that began before the join. | That rule is gone. An empty history is believed only if it goes back to the join. | `so_does_one_that_ran_at_the_join…` |
 | After a failover, a player first retries an earlier segment | The first picture ended the dead edge's claim. | It takes three new ones. | `a_retry_after_a_failover…` |
 | The replicas have restarted, and the viewer goes on through a balancer | The second edge took the first one's empty report for a history. | Only a picture is one. | `an_ad_that_the_replicas_know_nothing_of…` |
 | A request overtakes two others just after a seek | Overtaking needed the segment before the gap. | It does not, so a seek onto an ad's second or third segment can earn that one event. | `and_after_a_seek_to_the_ads_start` |

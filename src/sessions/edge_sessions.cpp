@@ -89,6 +89,9 @@ class edge_sessions_impl final : public edge_sessions {
   void on_sharing(std::function<void(lease_id, sharing)> handler) override {
     leases_.on_sharing(std::move(handler));
   }
+  void follow_pictures(lease_id lease, const std::shared_ptr<pictures_sent>& sent) override {
+    leases_.follow_pictures(lease, sent);
+  }
   void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
                       std::function<void()> on_answer) override {
     leases_.share_pictures(lease, std::move(sent), std::move(on_answer));

@@ -156,7 +156,9 @@ class session_store {
   virtual void note_draw(lease_id lease, segment_number number, std::uint32_t copies) = 0;
   /// Runs whenever a replica says so of a session that is served here, which it does in every round.
   virtual void on_sharing(std::function<void(lease_id, sharing)> handler) = 0;
-  /// Asks for a round at once. That and all later ones keep `sent` in step with the session's other edges.
+  /// All later rounds keep `sent` in step with the session's other edges.
+  virtual void follow_pictures(lease_id /*lease*/, const std::shared_ptr<pictures_sent>& /*sent*/) {}
+  /// Likewise, and asks for a round at once.
   /// `on_answer`, if there is one, runs when a read quorum has answered, which may be never.
   virtual void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
                               std::function<void()> on_answer) = 0;

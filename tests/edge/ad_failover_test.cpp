@@ -67,14 +67,14 @@ class match_with_ads {
     next = cluster.published();
   }
 
-  void join(segment_number first_receipt = 0) {
+  void join(segment_number first_receipt = 0, millis then_ms = 5000) {
     cluster.edges[0].core.context().placement.join(
         simulated_cluster::match, nth(joins_++), [=, this](const auto& place) {
           session_claims joined = place.value().session;
           joined.first_receipt = first_receipt;
           token_ = cluster.edges[0].core.context().signer.token_for(joined);
         });
-    cluster.world.run_for(5000);
+    cluster.world.run_for(then_ms);
   }
 
   /// From now on it is a session of which no replica has heard, as after they have all restarted.
@@ -1039,6 +1039,28 @@ TEST(ad_failover, a_session_whose_first_picture_comes_late_earns_no_tail_at_any_
       EXPECT_EQ(receipts_in_tail(match, at, first), 5) << "it went back to the start";
     }
   }
+}
+
+TEST_F(past_break, nor_does_one_that_seeks_into_an_ad_at_another_edge_as_soon_as_it_has_joined) {
+  match.join(0, 300);
+  match.next = first + 4;
+  EXPECT_EQ(receipts_in_tail(match, 1, first), 0);
+  EXPECT_TRUE(play(1, {0, 1, 2, 3, 4}));
+}
+
+/// Its join was told to no replica, since the match had no creative then.
+TEST(ad_failover, known_issue_one_that_joined_before_the_first_upload_does) {
+  match_with_ads match(1);
+  for (simulated_edge& edge : match.cluster.edges) {
+    edge.feed.match(simulated_cluster::match).info.mutable_choices()->clear_advertising();
+  }
+  match.join();
+  match.put_plan(R"({"ads":[{"creative":"house"}]})");
+  match.begin_break();
+  const segment_number first = std::exchange(match.next, match.next + 4);
+  match.cluster.world.run_for(4 * segment_period_ms);
+  const int receipts = receipts_in_tail(match, 1, first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receipts, 0), "");
 }
 
 TEST_F(past_break, a_replay_bill_earns_for_its_sponsor_where_the_ad_was) {

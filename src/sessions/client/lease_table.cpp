@@ -119,9 +119,13 @@ void lease_table::note_draw(lease_id lease, segment_number number, std::uint32_t
   }
 }
 
+void lease_table::follow_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent) {
+  slots_[lease].pictures = std::move(sent);
+}
+
 void lease_table::share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
                                  std::function<void()> on_answer) {
-  slots_[lease].pictures = std::move(sent);
+  follow_pictures(lease, std::move(sent));
   if (on_answer) {
     slots_[lease].on_pictures.push_back(std::move(on_answer));
   }

@@ -49,6 +49,7 @@ class lease_table {
   void note_fetch(lease_id lease);
   void note_draw(lease_id lease, segment_number number, std::uint32_t copies);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
+  void follow_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent);
   void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent, std::function<void()> on_answer);
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
