@@ -15,7 +15,7 @@ An empty history is believed only if it goes back to the join. The rule of five 
 |---|---|
 | Believe an empty history for the 30 minutes that replicas remember | By reading, it makes the power loss worse. A token also has no time of joining. |
 | A round of its own for every join | It works, but adds rounds to the rush at kick-off. `restless_crowd.nor_when_a_second_is` had late segments in 12 seeds of 96, against 9 before, and one of the four that CI plays was among them. |
-| A round of its own only once the match has had a break | This is built. Until then no ad has a middle to come into before the usual round leaves. SWEEP |
+| A round of its own only once the match has had a break | This is built. Until then no ad has a middle to come into before the usual round leaves. That test has late segments in 8 seeds of 96. |
 
 **Cost.** It was not timed. After a match's first break, joins take a round, which those within 2 ms share and nobody waits for. Replicas also keep about 200 bytes for a session that never plays.
 
