@@ -478,5 +478,18 @@ TEST(LateRequests, VideoDoesNotWaitForADistantOperator) {
   EXPECT_EQ(origins.await(edit).status, 200);
 }
 
+TEST(LostAnswers, ANewSegmentGets201ThoughItsHeadIsHeardOfBeforeItsSeal) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    three_origins origins(seed);
+    origins.etcd(0).one_way_ms = origins.world.between(1, 100);
+    origins.world.run_for(origins.world.between(0, 500));
+    origins.etcd(0).loses_answers = true;
+    const auto result = origins.send(0, put_segment(origins.at(0), "final", 0, origins.wall_ms(), "video"));
+    origins.world.run_for(origins.world.between(1, 500));
+    origins.etcd(0).loses_answers = false;
+    EXPECT_EQ(origins.await(result).status, 201) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace touchline::origin

@@ -115,6 +115,9 @@ class published_segment final : public numbered_upload {
       refuse_conflict(match);
       return;
     }
+    if (number() >= match.seals_held_to()) {
+      return;  // only the seal can tell this request's own write from an earlier one
+    }
     const auto stored = match.seal(static_cast<segment_number>(number()));
     if (stored && stored->sealed_by() == signature()) {
       answer_as_held(sealed(201, number()));
