@@ -73,6 +73,13 @@ TEST_F(redirected_request, of_a_stock_player_goes_next_to_the_cdn) {
   EXPECT_THAT(answer().headers, HasSubstr("Location: http://cdn/"));
 }
 
+TEST_F(redirected_request, of_a_stock_player_goes_to_a_third_edge_while_the_cdn_is_down) {
+  parts.cdn.set_working(false);
+  fill();
+  ask("hops=1", match.next() - 1);
+  EXPECT_THAT(answer().headers, HasSubstr(".m4s?hops=2\r\n"));
+}
+
 TEST_F(redirected_request, of_a_stock_player_gets_video_after_two_redirects) {
   fill();
   ask("hops=2", match.next() - 1);

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 #include <fmt/format.h>
+#include "edge/cdn/cdn_overflow.h"
 
 #include "edge/balancing.h"
 #include "edge/delivery/availability.h"
@@ -24,8 +25,8 @@ bool is_stock_at_own_url(const edge_context& edge, const session_request& reques
 
 /// A stock player stays where it lands, so it gets a second try at room, unless the CDN may need that
 /// redirect.
-int hops_for_room(bool is_stock, cdn_use use) {
-  return is_stock && use != cdn_use::by_url ? max_hops : 1;
+int hops_for_room(bool is_stock, cdn_use use, const cdn_overflow& cdn) {
+  return is_stock && !(use == cdn_use::by_url && cdn.working()) ? max_hops : 1;
 }
 
 }  // namespace
@@ -93,7 +94,7 @@ bool segment_admission::hold_hedge(const session_request& request,
 viewer_slot* segment_admission::admit(const session_request& request, segment_number number,
                                       const segment_query& query) {
   const bool is_stock = is_stock_at_own_url(edge_, request);
-  const bool redirected = query.hops >= hops_for_room(is_stock, query.cdn);
+  const bool redirected = query.hops >= hops_for_room(is_stock, query.cdn, edge_.cdn);
   viewer_slot* viewer = edge_.viewers.find(request.session.session);
   std::optional<node_id> elsewhere;
   node_id previous = 0;
