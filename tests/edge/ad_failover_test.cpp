@@ -631,8 +631,8 @@ TEST(ad_failover, an_ad_that_was_missed_or_sought_into_earns_nothing_at_the_next
 /// A viewer who has long been at the first edge, just before a break. It uses the CDN when it says that it
 /// can.
 struct ads_beside_a_cdn : match_with_ads {
-  ads_beside_a_cdn() : match_with_ads(1, std::nullopt, true) {
-    shorten_house_ad(2);
+  explicit ads_beside_a_cdn(int house_segments = 2) : match_with_ads(1, std::nullopt, true) {
+    shorten_house_ad(house_segments);
     put_plan(R"({"ads":[{"creative":"house"}]})");
     cluster.edges[0].feed.in_each_seal.set_sealed_ms(cluster.edges[0].host.wall_ms() +
                                                      1'000'000);  // no URL expires
@@ -660,7 +660,7 @@ TEST(ad_failover, an_ad_whose_start_came_from_the_cdn_earns_nothing_at_the_next_
     match.begin_break();
     match.watch_by_cdn();
     match.cluster.world.run_for(earlier_by_cdn < 3 ? 10 : 0);  // to withdraw a claim
-    EXPECT_FALSE(match.earns_after_a_failover()) << earlier_by_cdn;
+    EXPECT_FALSE(match.earns_after_a_failover(earlier_by_cdn < 3 ? "" : "house")) << earlier_by_cdn;
   }
 }
 
@@ -720,6 +720,33 @@ TEST(ad_failover, an_ad_that_was_due_in_a_blackout_earns_at_the_next_edge_only_i
     ++match.next;
     match.cluster.world.run_for(lifted ? 10 : 0);
     EXPECT_EQ(match.earns_after_a_failover(), lifted);
+  }
+}
+
+TEST(ad_failover, nor_do_the_quartiles_of_a_longer_ad_whose_start_was_a_slate_or_came_from_the_cdn) {
+  for (const bool by_cdn : {false, true}) {
+    ads_beside_a_cdn match(5);
+    model::catalogue& choices =
+        *match.cluster.edges[0].feed.match(simulated_cluster::match).info.mutable_choices();
+    const auto watch_without_ads = [&] {
+      if (by_cdn) {
+        match.watch_by_cdn();
+        return;
+      }
+      choices.mutable_rights()->add_countries("US");
+      EXPECT_THAT(match.get_track(0, {{'U', 'S'}}).headers, HasSubstr("Blackout"));
+      ++match.next;
+    };
+    for (int index = 0; index < 3; ++index) {
+      watch_without_ads();
+    }
+    match.begin_break();
+    watch_without_ads();
+    match.cluster.world.run_for(10);
+    match.cluster.silence(0);
+    for (int index = 1; index < 5; ++index) {
+      EXPECT_THAT(match.get(1, match.next++, "").viewer_box, Not(HasSubstr("receipt"))) << by_cdn << index;
+    }
   }
 }
 

@@ -314,7 +314,7 @@ void segment_handler::note_ads_sent(const segment_request& request, const render
   const bool as_due = ready.ads || (due && !*due);
   viewer.pictures->note_sent(request.number, as_due, ready.slate);
   const bool spoils_ad = !as_due && (!due || !first_lacking(request, first_of_ad(request, *due)));
-  if ((ready.ads || spoils_ad) && viewer.pictures->claims_mislead(request.number, as_due)) {
+  if (spoils_ad || (ready.ads && viewer.pictures->is_unexpected(request.number))) {
     edge_.sessions.share_pictures(viewer.lease, viewer.pictures, nullptr);
   }
 }

@@ -172,11 +172,8 @@ bool pictures_sent::is_claimed_here(segment_number number) const {
   return holds(confirmed_claim_, number) && holds(reported_claim_, number);
 }
 
-bool pictures_sent::claims_mislead(segment_number number, bool was_shown) const {
-  const bool is_own = holds(reported_claim_, number);
-  // A lapsed claim that has ended here stands again at the viewer's next edge.
-  return was_shown ? !is_own || holds(known_.missed, number)
-                   : is_own || holds(known_.claimed, number) || holds(known_.lapsed, number);
+bool pictures_sent::is_unexpected(segment_number number) const {
+  return !holds(reported_claim_, number) || holds(known_.missed, number);
 }
 
 bool pictures_sent::goes_on_at(segment_number number) const {

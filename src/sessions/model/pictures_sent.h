@@ -9,7 +9,7 @@
 // So a claim must be what the edge expects to happen. It claims nothing for a viewer who gets no ads from it.
 //
 // Invariant: while the replicas answer, an ad's picture that was expected goes only under a claim that they
-// hold. They are told at once when an ad is sent without a claim, or is withheld under any edge's.
+// hold. They are told at once when an ad is sent without a claim, or is first withheld.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -70,8 +70,8 @@ class pictures_sent {
   [[nodiscard]] bool awaits_word_of(segment_number first, segment_number end) const;
   /// The replicas hold this edge's claim for it, and no round has left to withdraw that.
   [[nodiscard]] bool is_claimed_here(segment_number number) const;
-  /// Whether an edge that went by the claims would be wrong about an ad's segment, which was sent or was not.
-  [[nodiscard]] bool claims_mislead(segment_number number, bool was_shown) const;
+  /// The replicas would not take it that this edge has sent that segment's ad.
+  [[nodiscard]] bool is_unexpected(segment_number number) const;
   /// It is the last that was asked for here, or the next.
   [[nodiscard]] bool goes_on_at(segment_number number) const;
 
