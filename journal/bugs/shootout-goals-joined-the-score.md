@@ -25,9 +25,12 @@ Now a feed that reports a scored kick as such is never guessed at, and an amendm
 The next tester, also a model, broke both halves of that. "Earlier" was judged by arrival, so a kick that was reported before a late `full_time` left the shoot-out when it was amended, and a late goal entered it. An incident now keeps the
 earliest stamp that it has had. And one miss that was mended by hand into a scored `shootout_kick` moved every other kick into the score. A feed is now guessed at once it has more goals after the whistle than scored kicks.
 Ignoring kicks that had been amended was the other option. It would have guessed at a proper feed whose only scored kick had its taker named afterwards.
+The tester of that, a model, found that a deletion lost the earliest stamp, so the amendment now keeps it. Kicks after a late `shootout` were also set against the goals from before it.
 
 **What remains.** The first kick is in the score until the second, or until a miss is reported: `after_extra_time.known_issue_the_first_kick…`. If nothing marks the end of play either, kicks are the same events as goals in added time.
 An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score.
+A kick that was first stamped before the whistle cannot be amended into the shoot-out, since a corrected goal has the same events. Retract it, and send it again.
+Retractions and deletions are still judged by their arrival, so one that comes late can put off the shoot-out by a kick: `known_issue_a_retraction_that_comes_late…`.
 A feed that reports no misses shows only the kicks that were scored.
 
 **Tests.** "a_goal_in_the_shootout_is_a_scored_kick" and `after_extra_time.*`, in `tests/overlay/football_test.cpp`.

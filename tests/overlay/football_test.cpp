@@ -384,6 +384,31 @@ TEST_F(after_extra_time, so_does_one_that_was_reported_after_the_whistle) {
   EXPECT_EQ(result(), "2-1 (1-1)");
 }
 
+TEST_F(after_extra_time, and_one_that_was_deleted_and_put_back) {
+  report(fmt::format(R"("type":"deleted","amends":{})", home_goal));
+  report(fmt::format(R"("type":"goal","team":"home","player":"h4","amends":{})", home_goal));
+  goal("home", "h9");
+  goal("away", "a4");
+  EXPECT_EQ(result(), "1-1 (1-1)");
+}
+
+TEST_F(after_extra_time, kicks_before_a_late_shootout_stay_kicks_when_others_follow_it) {
+  goal("home", "h9");
+  goal("away", "a4");
+  now_ms += 1000;
+  period("shootout");
+  kick("home", false);
+  kick("away", true);
+  EXPECT_EQ(result(), "1-1 (1-2)");
+}
+
+TEST_F(after_extra_time, known_issue_a_retraction_that_comes_late_puts_off_the_shootout_by_a_kick) {
+  report(fmt::format(R"("type":"retract","ref":{})", home_goal), 400'000);
+  goal("home", "h9");
+  goal("away", "a4");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result(), "0-1 (1-1)"), "1-2");
+}
+
 TEST_F(after_extra_time, an_amended_kick_stays_one_although_it_was_reported_before_the_whistle) {
   period("extra_second");
   now_ms += 300'000;

@@ -110,6 +110,14 @@ moment earliest_moment(const incident& action) {
   return action.has_earliest_ms() ? std::min(own, moment(action.earliest_ms(), first_seq(action))) : own;
 }
 
+/// `seq` is that of the incident, or of the amendment that deleted it.
+std::optional<millis> earliest_of_deleted(const match_state& state, std::uint64_t seq) {
+  const auto found = std::ranges::find_if(state.amendments(), [seq](const amendment& each) {
+    return each.has_earliest_ms() && (each.seq() == seq || each.of_incident() == seq);
+  });
+  return found == state.amendments().end() ? std::nullopt : std::optional<millis>(found->earliest_ms());
+}
+
 /// How many goals and kicks are stamped between these moments, beyond those that may correct earlier ones.
 std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optional<moment> end) {
   std::ptrdiff_t attempts = 0;
@@ -135,9 +143,13 @@ std::optional<moment> unstated_start(match_state& state) {
   if (!whistle) {
     return std::nullopt;
   }
-  const std::ptrdiff_t attempts = attempts_between(state, *whistle, shootout_start(state));
+  const std::optional<moment> end = shootout_start(state);
+  const std::ptrdiff_t attempts = attempts_between(state, *whistle, end);
+  const std::ptrdiff_t goals = attempts - std::ranges::count_if(state.kicks(), [&](const incident& kick) {
+                                 return !end || moment_of(kick) < *end;
+                               });
   const std::ptrdiff_t scored = std::ranges::count_if(state.kicks(), &incident::scored);
-  const bool has_begun = attempts > 1 && (scored == 0 || attempts - state.kicks_size() > scored);
+  const bool has_begun = attempts > 1 && (scored == 0 || goals > scored);
   return has_begun ? whistle : std::nullopt;
 }
 
@@ -252,8 +264,16 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
   if (target == nullptr && !action) {
     return;
   }
+  const std::optional<millis> earliest_ms =
+      target != nullptr ? earliest_moment(*target).first : earliest_of_deleted(state, seq);
   amendment& noted = *state.add_amendments();
   noted.set_seq(state.feed_seq());
+  if (earliest_ms) {
+    noted.set_earliest_ms(*earliest_ms);
+  }
+  if (earliest_ms && action) {
+    action->set_earliest_ms(*earliest_ms);
+  }
   if (action) {
     action->add_revisions(target != nullptr ? target->seq() : seq);
     action->add_revisions(state.feed_seq());
@@ -261,7 +281,6 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
   if (target != nullptr) {
     if (action) {
       action->mutable_revisions()->MergeFrom(target->revisions());
-      action->set_earliest_ms(earliest_moment(*target).first);
       action->set_seq(action->type() == target->type() ? target->seq() : action->seq());
     }
     noted.set_of_incident(target->seq());
