@@ -85,7 +85,8 @@ async function afterBacklog(hls, session, signal) {
 }
 
 /**
- * Resolves once the viewer has played what lies before the gap. A browser may stall before a last segment that is short.
+ * Resolves once the viewer has played what lies before the gap. A browser may stall before a last segment that is
+ * short, and hls.js loads nothing from a playlist that is.
  * @param {Gap} gap
  * @param {HTMLMediaElement} video
  * @param {import('hls.js').default} hls
@@ -96,8 +97,10 @@ async function atGap({ last }, video, hls, session, signal) {
   const hasStalledAtEnd = () =>
     video.readyState < video.HAVE_FUTURE_DATA &&
     (hls.latestLevelDetails?.edge ?? Infinity) - video.currentTime <= UNPLAYED_S;
+  const listsTooFew = () =>
+    (hls.latestLevelDetails?.fragments.length ?? Infinity) < hls.config.initialLiveManifestSize;
   const hasMore = () =>
-    ((session.playing ?? -1) < last && !hasStalledAtEnd()) ||
+    ((session.playing ?? -1) < last && !hasStalledAtEnd() && !listsTooFew()) ||
     (hls.mainForwardBufferInfo?.len ?? 0) > UNPLAYED_S;
   while (last >= 0 && hasMore()) await sleep(POLL_MS, signal);
 }

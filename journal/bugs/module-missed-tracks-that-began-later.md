@@ -10,5 +10,6 @@
 
 **A fault of that fix.** The module waited until the segment before the new track had begun to play. Chromium stalls before a last segment of 0.04 or 0.16 s, so it waited for good, with no error. A tester of clients, a model, found that
 with one `ingest` after another. The same wait serves gaps in old video. It now also ends when the picture has stalled within half a second of all that is listed. Such a segment is not shown, and earns nothing. Starting again from it was not tried, since it lacks the new track.
+The tester of that, a model, froze it again with a card of one segment, from which hls.js loads nothing. The wait now ends then too.
 
-**Tests.** "takes up sound that leaves the number of tracks as it was", "takes up subtitles that begin after it has…" and "and does not wait for a last segment…", in `tests/web/player_commentary.test.js`.
+**Tests.** "takes up sound that leaves the number of tracks as it was", "takes up subtitles that begin after it has…" and the two after it, in `tests/web/player_commentary.test.js`.

@@ -65,13 +65,13 @@ test("the player module", async (t) => {
 
   const subtitled = await record(cluster.dir, 60);
   /** Plays a clip without subtitles, and then the match until it shows one. */
-  async function playedUntilSubtitles(t, match, clipOptions) {
+  async function playedUntilSubtitles(t, match, clipOptions, begun = (page) => plays(page, 0)) {
     const clip = join(cluster.dir, `${match}.mkv`);
     await run("ffmpeg", ...`-v error -i ${subtitled} -map 0 -sn ${clipOptions} ${clip}`.split(" "));
     assert.ok((await callOrigin(cluster, "operator", "PUT", match, JSON.stringify(CATALOGUE))).ok);
     await cluster.command("ingest", "--match", match, "--input", clip, "--rungs", "180");
     const page = await startPlaying(t, cluster, match, { ...CHOICES, language: "es" });
-    await plays(page, 0);
+    await begun(page);
     const ingest = cluster.start("ingest", "--match", match, "--input", subtitled, "--rungs", "180");
     t.after(() => ingest.kill());
     const shown = await page.waitForFunction(
@@ -92,6 +92,11 @@ test("the player module", async (t) => {
     const numbers = await playedUntilSubtitles(t, "stub", "-t 6.1 -preset ultrafast -c:a aac");
     assert.ok(numbers[0] < 3, String(numbers));
     assertConsecutive(numbers.includes(3) ? numbers : numbers.map((each) => (each > 3 ? each - 1 : each)));
+  });
+
+  await t.test("nor for an only segment, with which hls.js does not start", async (t) => {
+    const listed = (page) => page.waitForFunction(() => window.hls.latestLevelDetails);
+    assertConsecutive(await playedUntilSubtitles(t, "card", "-t 1.5 -preset ultrafast -c:a aac", listed));
   });
 
   await t.test("joins while the sound is away, and has it in old video and once it is back", async (t) => {
