@@ -8,4 +8,8 @@
 
 **Fix.** Each update writes the cluster's id into the operator's list, and `restore` refuses a list with another id. One that 0.6.0 wrote last has none, and is taken on the operator's word.
 
-**Test.** `later_revocations.of_another_cluster_are_refused`.
+The tester of that fix, also a model, left another cluster's list in the operator's folder, and the next `revoke` relabelled it. That command now leaves it alone, and says why.
+
+**Open.** The list on a node's disk has no id, so another cluster's passes if `--revocations` names it. No fix has been tried: `later_revocations.known_issue_another_clusters_pass…`.
+
+**Tests.** `later_revocations.of_another_cluster_are_refused` and `backups.another_clusters_list_in_the_operators_folder_is_not_taken_over`.

@@ -1,6 +1,7 @@
 // Backing up a running cluster, and restoring it onto empty disks or over newer data.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 #include <ranges>
@@ -336,6 +337,19 @@ TEST_F(later_revocations, of_another_cluster_are_refused) {
   const outcome refused = restore();
   EXPECT_EQ(refused.status, 2);
   EXPECT_THAT(refused.output, HasSubstr("of another cluster"));
+}
+
+TEST_F(later_revocations, known_issue_another_clusters_pass_if_the_list_is_from_a_nodes_disk) {
+  const auto list = cluster::read_revocations(cluster.file().node(survivor).data_dir + "/revocations.list");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(list.value().cluster_id, ""), "cluster_id");
+}
+
+TEST_F(backups, another_clusters_list_in_the_operators_folder_is_not_taken_over) {
+  const std::filesystem::path file = std::filesystem::path(cluster.dir()) / cluster::revocations_file;
+  cluster::write_revocations(file, {.cluster_id = "another"});
+  const outcome revoked = run_program({"revoke", "--cluster", cluster.dir(), "--member", "bob"});
+  EXPECT_THAT(revoked.output, HasSubstr("of another cluster"));
+  EXPECT_EQ(cluster::read_revocations(file).value().cluster_id, "another");
 }
 
 TEST_F(later_revocations, come_from_one_edges_disk_into_a_new_store) {
