@@ -110,6 +110,7 @@ So that column may measure the load generator as much as the product, and needs 
 ## Every run
 
 The two builds ran in turn, with 0.6.0 (7e6ba0cf) always first. **With stand-ins, e157d46f's steady burst was 12 to 21% longer than 0.6.0's in all four pairs.** The cause was not looked for. HD shows no such gap, in one pair of each kind.
+*Later* is e157d46f with the fixes to replacing sessions, redirects, totals and deliveries. Its headline was 6 to 7% longer than 0.6.0's in three pairs, on another VM of that size. These runs have no ads.
 
 | Offered | Seed | Build | Steady burst, ms | Headline, ms | Late | Plain | Refused | Impressions |
 |---|---|---|---|---|---|---|---|---|
@@ -119,6 +120,12 @@ The two builds ran in turn, with 0.6.0 (7e6ba0cf) always first. **With stand-ins
 | 60,000 | 6200 | e157d46f | 170 / 200 / 220 | 294 | 0 | 0 | 0 | 1,608,630 |
 | 60,000 | 6205 | 0.6.0 | 150 / 160 / 165 | 233 | 0 | 0 | 0 | 1,608,695 |
 | 60,000 | 6205 | e157d46f | 170 / 180 / 180 | 254 | 0 | 0 | 0 | 1,608,633 |
+| 60,000 | 6300 | 0.6.0 | 160 / 190 / 190 | 246 | 0 | 0 | 0 | 1,608,574 |
+| 60,000 | 6300 | Later | 180 / 190 / 200 | 261 | 0 | 0 | 0 | 1,608,659 |
+| 60,000 | 6301 | 0.6.0 | 150 / 161 / 170 | 246 | 0 | 0 | 0 | 1,608,799 |
+| 60,000 | 6301 | Later | 170 / 180 / 180 | 263 | 0 | 0 | 0 | 1,608,875 |
+| 60,000 | 6302 | 0.6.0 | 160 / 178 / 180 | 241 | 0 | 0 | 0 | 1,608,847 |
+| 60,000 | 6302 | Later | 160 / 180 / 200 | 255 | 0 | 0 | 0 | 1,608,819 |
 | 82,500 | 6204 | 0.6.0 | 200 / 220 / 220 | 316 | 0 | 0 | 0 | 2,211,860 |
 | 82,500 | 6204 | e157d46f | 240 / 250 / 250 | 372 | 0 | 0 | 0 | 2,211,235 |
 | 105,000 | 6102 | e157d46f | 290 / 330 / 334 | None | 28 | 37,096 | 11,149 | 2,673,932 |

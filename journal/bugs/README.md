@@ -26,13 +26,14 @@ An entry that is not marked open may still end with a part that remains.
 | [ads-sound-over-the-matchs-picture](ads-sound-over-the-matchs-picture.md) | With a CDN, viewers got an ad's sound over the match, or the reverse | Partly open |
 | [ads-tail-counted-as-complete](ads-tail-counted-as-complete.md) | A viewer who came back from the CDN got an ad's tail, which counted as complete |  |
 | [ads-were-dearer-than-the-match](ads-were-dearer-than-the-match.md) | An ad break made video late on full links |  |
+| [age-of-a-join-stood-for-its-history](age-of-a-join-stood-for-its-history.md) | The age of a join stood for what the replicas knew of it | Partly open |
 | [alerts-that-could-not-fire](alerts-that-could-not-fire.md) | Two alerts stayed quiet in the trouble that they are for |  |
 | [alike-encoders-are-spliced](alike-encoders-are-spliced.md) | Two alike encoders were spliced |  |
 | [amended-goal-kept-its-mark](amended-goal-kept-its-mark.md) | A goal whose time was amended kept its place on the seek bar |  |
 | [amends-in-capitals-counted-twice](amends-in-capitals-counted-twice.md) | A goal that was corrected with `"Amends"` counted twice |  |
 | [an-outage-failed-every-readiness-check](an-outage-failed-every-readiness-check.md) | When no site had the feed, the balancer dropped every edge |  |
 | [announced-ad-outlived-its-break](announced-ad-outlived-its-break.md) | An ad that was announced within a break began a new one after the early return |  |
-| [another-clusters-list-passed-for-whole](another-clusters-list-passed-for-whole.md) | A restore took another cluster's list of revocations |  |
+| [another-clusters-list-passed-for-whole](another-clusters-list-passed-for-whole.md) | A restore took another cluster's list of revocations | Partly open |
 | [archive-did-not-notice-its-losses](archive-did-not-notice-its-losses.md) | The archive did not notice missing or emptied files |  |
 | [archive-stayed-full](archive-stayed-full.md) | The archive did not resume after a shortage of room |  |
 | [arrivals-filled-twice-the-limit](arrivals-filled-twice-the-limit.md) | An edge took stock players up to twice its limit |  |
@@ -89,7 +90,7 @@ An entry that is not marked open may still end with a part that remains.
 | [creative-withdrawn-as-a-break-began](creative-withdrawn-as-a-break-began.md) | In parts, a creative could be withdrawn from a break that had been started |  |
 | [cue-ended-the-operators-break](cue-ended-the-operators-break.md) | A source's return ended the operator's break |  |
 | [cut-off-edge-served-an-old-copy](cut-off-edge-served-an-old-copy.md) | A cut-off edge went on serving a copy of its ledger |  |
-| [cut-off-encoder-made-no-key-frames](cut-off-encoder-made-no-key-frames.md) | An encoder that was cut off while live could not take over in mid-segment |  |
+| [cut-off-encoder-made-no-key-frames](cut-off-encoder-made-no-key-frames.md) | An encoder that was cut off while live could not take over in mid-segment | Partly open |
 | [cut-off-gateway-stopped-old-video](cut-off-gateway-stopped-old-video.md) | One edge that reached no origin stopped its site's old video |  |
 | [cut-off-origin-gave-its-old-map](cut-off-origin-gave-its-old-map.md) | With the first origin cut off, `drain`, `undrain` and `add` failed, and `status` called a machine in use drained |  |
 | [cut-off-television-was-ended](cut-off-television-was-ended.md) | A phone's join ended a television whose edge had just been cut off |  |
@@ -317,9 +318,11 @@ An entry that is not marked open may still end with a part that remains.
 | [new-edges-served-nobody](new-edges-served-nobody.md) | Edges that were added while one site of three was lost served nobody |  |
 | [new-init-in-an-hls-source](new-init-in-an-hls-source.md) | A new init in an HLS source made ingest publish garbage |  |
 | [new-origin-healthy-without-its-segments](new-origin-healthy-without-its-segments.md) | A new origin was healthy without its segments |  |
+| [new-segment-was-answered-as-a-repeat](new-segment-was-answered-as-a-repeat.md) | A new segment was answered as a repeat |  |
 | [new-store-forgot-the-origins](new-store-forgot-the-origins.md) | After `recover empty`, edges dialled only origins that had been retired |  |
 | [new-store-left-joined-edges-out](new-store-left-joined-edges-out.md) | After `recover empty`, edges that had joined by token served nobody, and the status was "ok" |  |
 | [next-break-erased-the-pod](next-break-erased-the-pod.md) | Announcing the next break erased the pod of viewers who were still in the last | Partly open |
+| [next-edge-cut-into-an-ad](next-edge-cut-into-an-ad.md) | A viewer who had the match for an ad's start was cut into it at the next edge | Partly open |
 | [nginx-gave-up-on-every-edge](nginx-gave-up-on-every-edge.md) | After edges restarted in turn, nginx answered 502 while all were healthy |  |
 | [nginx-listed-removed-edges](nginx-listed-removed-edges.md) | nginx went on asking edges that had been removed |  |
 | [nginx-trusted-one-edge](nginx-trusted-one-edge.md) | With a certificate for each edge, nginx trusted one of them or none |  |
@@ -386,6 +389,7 @@ An entry that is not marked open may still end with a part that remains.
 | [power-loss-and-an-absent-origin](power-loss-and-an-absent-origin.md) | After a power loss, one origin machine that stays away stops all publishing | Open |
 | [power-loss-during-remove](power-loss-during-remove.md) | A power loss during `remove` left etcd's members waiting for each other |  |
 | [power-loss-hid-the-first-deliveries](power-loss-hid-the-first-deliveries.md) | A loss of power could hide an edge's first deliveries | Partly open |
+| [presumed-segment-outranked-a-slate](presumed-segment-outranked-a-slate.md) | An ad whose start was blacked out at another edge was billed |  |
 | [printed-link-died-with-its-site](printed-link-died-with-its-site.md) | The link that `touchline up` printed died with its site |  |
 | [programme-map-of-several-packets](programme-map-of-several-packets.md) | A change of codec froze a live source whose programme map spans packets |  |
 | [proxy-refusal-cleared-receipts](proxy-refusal-cleared-receipts.md) | A proxy's refusal made the module drop every receipt |  |
@@ -437,6 +441,7 @@ An entry that is not marked open may still end with a part that remains.
 | [replacing-session-earned-nothing-by-rewinding](replacing-session-earned-nothing-by-rewinding.md) | A session that replaced another earned nothing by rewinding | Partly open |
 | [replacing-session-waited-for-receipts](replacing-session-waited-for-receipts.md) | A session that replaced another could go over 3 s without a receipt | Partly open |
 | [replay-assumed-segment-lengths](replay-assumed-segment-lengths.md) | `touchline feed --video` rounded or assumed its segments' lengths |  |
+| [replay-bill-earned-nothing-in-breaks](replay-bill-earned-nothing-in-breaks.md) | A replay bill earned nothing where the match had had a break |  |
 | [replay-bill-had-its-own-periods-and-rights](replay-bill-had-its-own-periods-and-rights.md) | A replay bill had none of its match's periods, rights or marks |  |
 | [replayed-goals-came-early](replayed-goals-came-early.md) | A replayed recording showed its goals before their picture |  |
 | [reports-and-control-room-misled](reports-and-control-room-misled.md) | The sponsor's report and the control room misled |  |

@@ -10,6 +10,6 @@
 
 **Cost.** An encoder that has no twin makes those key frames too. So after an outage of the origins, its backlog has a somewhat worse picture at the same rate.
 
-**What is left.** The segments that it begins in the first 4 s of the cut can still lack them.
+**What is left.** The segments that it begins in the first 4 s of the cut can still lack them. The tester of this fix, a model, lost 40 frames by killing the twin 2.7 s after the cut, and none at 4.7 s. No test shows that.
 
 **Test.** `Uploader.StandsByWhileNoOriginAnswersSinceATwinMayHaveTakenOver`.

@@ -21,7 +21,7 @@ The record's ranges are exact, and merge by union. Only the token fills its shor
 **Cause.** The silent replica could hold any receipt between the session's [floor](unused-session-cost-its-successor-receipts.md) and its shard's horizon, which other viewers keep at the live edge. So a member who had started from kickoff gave up the whole match.
 
 **Fix.** A session *announces* ranges to a read quorum, in place of a floor, and a receipt is sent only inside them. A range reaches from 5 segments before a receipt to 16 after it. The next rides in an ordinary round while four are left, so steady play never waits. An end gives up only what is both announced and below the horizon.
-If it sees a receipt that was never announced, the session is from before an upgrade, and it gives up everything below the horizon, as 0.6.0 did.
+If it sees a receipt that was never announced, the session is from before an upgrade, and it gives up everything below the horizon, as 0.6.0 did. The tester of this fix, a model, got receipts for none of 100 old segments in that way, against 72.
 
 | Option | Verdict |
 |---|---|

@@ -11,4 +11,6 @@
 **Options.** Forbidding either fall outright was judged by reading. A segment has one receipt, and if an ad's ever replaces a sponsor's, a count moves between the sums. Every later row would then be refused, and the totals would go stale or be taken for a loss.
 For the same reason the detectors of losses still compare the one sum. They look only at rows that are complete up to then, so new events can hide a loss there just as new impressions can.
 
+**Not covered.** If a sponsor's receipt is ever replaced by an ad's, `total` falls by that one. No run has shown it, since a segment in a break earns only what its pod says.
+
 **Test.** `Totals.NeitherImpressionsNorAdEventsFallBecauseTheOthersRose`.
