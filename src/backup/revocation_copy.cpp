@@ -38,7 +38,7 @@ void copy_revocations(const ctl::cluster_file& cluster, const std::filesystem::p
                              "another command is writing it");
   cluster::revocation_backup all = cluster::read_revocations(file).value_or(
       cluster::revocation_backup{.lost_before_epoch = cluster::listless_before_epoch(map)});
-  if (!all.cluster_id.empty() && all.cluster_id != answer.at("cluster")) {
+  if (!all.cluster_id.empty() && all.cluster_id != answer.at("cluster").get<std::string>()) {
     throw std::runtime_error("it is the list of another cluster, so move it out of this folder");
   }
   all.cluster_id = answer.at("cluster");

@@ -26,7 +26,7 @@ bool is_stock_at_own_url(const edge_context& edge, const session_request& reques
 /// A stock player stays where it lands, so it gets a second try at room, unless the CDN may need that
 /// redirect.
 int hops_for_room(bool is_stock, cdn_use use, const cdn_overflow& cdn) {
-  return is_stock && !(use == cdn_use::by_url && cdn.working()) ? max_hops : 1;
+  return is_stock && (use != cdn_use::by_url || !cdn.working()) ? max_hops : 1;
 }
 
 }  // namespace
