@@ -61,3 +61,14 @@ The likely cause is that an edge over its processor's limit now stops joins at t
 The sudden crowd had late video in three runs of three, against one. [It was traced later](bugs/joiners-were-sent-to-a-queue-of-handshakes.md).
 
 The headline of `rush` was 259 to 301 ms, against 247 to 273. That of `stock-spill` fell from between 1,040 and 1,763 ms to between 613 and 787.
+
+## An ad break on ea078ed5
+
+`scenarios/ad-break.toml` was played in turn with 0.6.0, with seeds 7100 to 7102, on 32 cores that did nothing else. Nothing was late or plain, and every total was exact. [Some bands differed](bugs/stats-band-differed-between-edges.md) in both builds.
+
+| | 0.6.0 | ea078ed5 |
+|---|---|---|
+| Headline, ms | 95, 124, 124 | 355, 112, 231 |
+| Slowest 0.1%, ms | 215, 212, 205 | 391, 369, 359 |
+
+Three more runs of ea078ed5, with seed 7100, had headlines of 114 to 134 ms, against 131 to 183 for e157d46f. Their slowest 0.1% were alike, at 370 to 385 ms, so that cost is older than the latest fixes. It fits the wait for the replicas' word after a failover, but was not traced.

@@ -232,6 +232,7 @@ An entry that is not marked open may still end with a part that remains.
 | [large-segments-hid-a-full-link](large-segments-hid-a-full-link.md) | With large segments, edges did not see that their link was full |  |
 | [large-upload-looked-fresh](large-upload-looked-fresh.md) | A large upload that had lain in a frozen origin was taken for fresh |  |
 | [last-receipts-went-to-a-dead-edge](last-receipts-went-to-a-dead-edge.md) | `stop()` sent the last receipts once, to a dead edge |  |
+| [last-slate-freezes-a-rewound-segment](last-slate-freezes-a-rewound-segment.md) | The last slate freezes a segment that is played again | Open |
 | [late-ad-decision-showed-a-slate](late-ad-decision-showed-a-slate.md) | An ad decision that settled in mid-segment showed the blackout's slate |  |
 | [late-added-time-stayed](late-added-time-stayed.md) | The first half's added time stayed on air through the second |  |
 | [late-after-a-freeze-or-a-partial-cut](late-after-a-freeze-or-a-partial-cut.md) | Video was late just after a freeze, or at a fallback that had lost its replicas |  |
@@ -503,6 +504,7 @@ An entry that is not marked open may still end with a part that remains.
 | [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
 | [rewatching-abroad-moved-impressions](rewatching-abroad-moved-impressions.md) | Watching again from another country moved confirmed impressions |  |
 | [rewinders-sent-live-viewers-to-the-cdn](rewinders-sent-live-viewers-to-the-cdn.md) | Viewers who went back cost live viewers their overlays |  |
+| [rewound-ad-is-cut-after-its-start](rewound-ad-is-cut-after-its-start.md) | A rewound ad is cut off after its start | Open |
 | [rewound-ads-earned-again-in-a-mixed-cluster](rewound-ads-earned-again-in-a-mixed-cluster.md) | During an upgrade, a viewer who went back got another ad, which earned |  |
 | [rollback-to-before-the-upgrade](rollback-to-before-the-upgrade.md) | A rollback to disks from before the upgrade is not reported | Open |
 | [rolled-back-disks-looked-intact](rolled-back-disks-looked-intact.md) | A rollback of most of a shard's disks went unnoticed | Partly open |
@@ -586,6 +588,7 @@ An entry that is not marked open may still end with a part that remains.
 | [stall-ended-the-television](stall-ended-the-television.md) | While video stalled, a phone that reloaded ended a television that was waiting |  |
 | [stalls-blinded-a-late-witness](stalls-blinded-a-late-witness.md) | A dozen stalls of etcd hid a loss from a late witness |  |
 | [standby-kept-its-vote-for-a-second](standby-kept-its-vote-for-a-second.md) | Going from five origins to four left a region half of the votes for a second |  |
+| [stats-band-differed-between-edges](stats-band-differed-between-edges.md) | A stats band differed between two edges | Open |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [status-was-slow-in-trouble](status-was-slow-in-trouble.md) | `touchline status` was slow just when something was wrong |  |
 | [status-went-by-capacity](status-went-by-capacity.md) | `status`, an alert and the balancer's weights went by `capacity` |  |
