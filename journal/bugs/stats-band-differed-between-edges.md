@@ -11,7 +11,16 @@ or from the checker's own drawing, by up to 113 in luma. One of those came in se
 | e157d46f | 2 of 3 | 7100 |
 | ea078ed5 | 4 of 6 | 7100, and not 7101 or 7102 |
 
-**Cause.** It is not traced, and nobody has looked at the two pictures. So it is not known whether a figure is wrong, or only its shapes. The checker draws with the same code, and may be the one that is off in its own comparison, but not where two sites differ.
-The band cache's key holds all of a band's content. A guess is that the fonts which Pango falls back on for Devanagari depend on what that thread drew before.
+**Cause.** Text that is drawn by several threads at once can come out differently, so there is a race in the painter or in Pango, Cairo or FreeType under it. Where it lies is not traced.
+A small program drew 912 labels and figures, in every language and at widths of 320 and 640, in shuffled orders, and compared their pixels.
 
-**Open.** No fix has been tried, and there is no expected failure.
+| Drawn by | Orders in which a band differed |
+|---|---|
+| One thread | 0 of 14 |
+| Three threads | 12 of 14 |
+| Three threads, one at a time under a lock | 0 of 10 |
+
+The differences that were read were all in one Hindi label at a width of 320, where a line of it was lost or moved. That is too small to read in either form. The rehearsal's own bands were not looked at.
+The first guess was that a thread's fonts depend on what it drew before, and the first row rules that out.
+
+**Open.** A lock round the painter is the likely fix. It has been tried only in that program, since a slow logo would then hold up every band, and its cost has not been measured. There is no expected failure.
