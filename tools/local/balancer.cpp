@@ -136,16 +136,17 @@ class balancer::proxy {
          .headers = lines_of(request.fields, "Content-Encoding"),
          .body = std::string(request.body),
          .session = std::string(path.size() >= 3 && path[1] == "s" ? path[2] : "")});
-    if (!forward(added)) {
-      reply.problem(503, "No edge is ready. See the cluster's logs.", "Retry-After: 1\r\n");
-      open_.erase(added);
-    }
+    forward(added);
   }
 
   /// The session's last edge while that is ready, or else another by weight. Null if none is left.
+  /// If no edge passed its last check, any is tried: the checks may be out of date, and an edge that is not
+  /// ready says why.
   const backend* choose(const exchange& asked) {
-    const auto weight_of = [&asked](const backend& edge) {
-      return std::ranges::count(asked.tried, &edge) == 0 ? static_cast<double>(edge.weight) : 0;
+    const bool any_is_ready = std::ranges::any_of(edges_, &backend::weight);
+    const auto weight_of = [&](const backend& edge) {
+      const double weight = any_is_ready ? static_cast<double>(edge.weight) : 1;
+      return std::ranges::count(asked.tried, &edge) == 0 ? weight : 0;
     };
     if (const auto last = sessions_.find(asked.session);
         last != sessions_.end() && weight_of(*last->second) > 0) {
@@ -158,6 +159,7 @@ class balancer::proxy {
                : &edges_[std::discrete_distribution<std::size_t>(weights.begin(), weights.end())(random_)];
   }
 
+  /// False if every edge that may be tried has been.
   bool forward(exchange_id which) {
     const backend* edge = choose(*which);
     if (edge == nullptr) {
