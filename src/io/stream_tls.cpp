@@ -27,9 +27,9 @@ std::string_view describe(record_reader::ending why) {
   return received != nullptr ? received : SSL_alert_desc_string_long(number);
 }
 
-/// A client that has resumed has a ticket already, and another would cost a fifth as much as the handshake.
+/// Also on a resumed connection, since a browser uses each ticket only once (RFC 8446, C.4).
 bool ticket_follows(const SSL* session) {
-  return (SSL_get_options(session) & SSL_OP_NO_TICKET) == 0 && SSL_session_reused(session) == 0;
+  return (SSL_get_options(session) & SSL_OP_NO_TICKET) == 0;
 }
 
 /// While it lasts, the session stops reading at one handshake message too many. Without it, SSL_read would

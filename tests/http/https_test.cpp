@@ -115,7 +115,7 @@ TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
     next.resume(first);
     ASSERT_TRUE(next.get());
     EXPECT_EQ(next.resumed(), secret == "ours");
-    EXPECT_EQ(next.ticket() == ticket, next.resumed());  // only a full handshake earns a new one
+    EXPECT_NE(next.ticket(), ticket);  // a browser uses each only once
   }
 }
 
