@@ -26,6 +26,7 @@ Only edges offer it, and only by ALPN. An origin's uploads rely on a connection'
 - **The send window forgets a connection's probes** when flow control stops it or a stream is withdrawn. It would otherwise take bytes that never left for bytes that the link had lost.
 - **One allowance bounds every flood.** A client may send 1,000 frames a second, and 16 more for each frame of a response. Envoy has a limit for each kind of frame; one count needs no new rule for the next kind.
 - **`Connection: close` becomes GOAWAY.** An edge sends it to move a player under a shared URL, and the header itself is a protocol error in HTTP/2.
+  There are two, a second apart, as there are for an idle connection. With only one, a request that crossed it was dropped, and depended on the client's retry. A standby that gives up its place gets one, since its file is needed at once.
 
 ## How much to frame at a time
 

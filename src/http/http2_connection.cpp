@@ -392,8 +392,10 @@ void http2_connection::sweep(millis now_ms, millis running_ms) {
     for (http2_stream& each : streams()) {
       each.sweep(now_ms, running_ms);
     }
-    if (streams().empty() && running_ms - used_ms_ >= server_.options.idle_timeout_ms) {
-      say_goodbye();
+    if (session_->goodbye_is_due(running_ms)) {
+      streams().empty() ? say_goodbye() : session_->say_goodbye();
+    } else if (streams().empty() && running_ms - used_ms_ >= server_.options.idle_timeout_ms) {
+      session_->announce_goodbye();
     }
   });
 }

@@ -16,6 +16,8 @@ constexpr std::size_t frame_head_bytes = 9;
 constexpr std::int64_t frames_earned = 16;
 /// Input costs a frame for so many bytes as well, since nghttp2 skips frames of unknown types without a word.
 constexpr std::size_t bytes_worth_a_frame = 1024;
+/// Longer than a round trip, so that a request which crossed the first GOAWAY has come (RFC 9113, 6.8).
+constexpr millis goodbye_notice_ms = 1000;
 
 // NOLINTBEGIN(*-reinterpret-cast, *-const-cast): nghttp2's bytes are unsigned, and it only reads fields
 std::string_view text_of(const std::uint8_t* bytes, std::size_t size) {
@@ -270,7 +272,7 @@ void http2_session::respond(const http2_stream& on, int status, std::string_view
     const std::size_t colon = fields.find(':');
     const auto value = absl::StripAsciiWhitespace({&fields[colon + 1], end - colon - 1});
     if (const std::string_view name = fields.substr(0, colon); name == "Connection") {
-      say_goodbye();
+      announce_goodbye();
     } else {
       list.push_back(field(name, {value.data(), value.size()}));
     }
@@ -292,6 +294,17 @@ void http2_session::resume(const http2_stream& which) {
 
 void http2_session::reset(const http2_stream& which) {
   check(nghttp2_submit_rst_stream(session_.get(), 0, which.id(), NGHTTP2_INTERNAL_ERROR));
+}
+
+void http2_session::announce_goodbye() {
+  if (!announced_ms_) {
+    announced_ms_ = server_.owner.running_ms();
+    check(nghttp2_submit_shutdown_notice(session_.get()));
+  }
+}
+
+bool http2_session::goodbye_is_due(millis running_ms) const {
+  return announced_ms_ && running_ms - *announced_ms_ >= goodbye_notice_ms;
 }
 
 void http2_session::say_goodbye() {

@@ -38,11 +38,14 @@ class http2_session {
   /// The client's flow control of that stream would let more of it be sent.
   [[nodiscard]] bool has_window(const http2_stream& which) const;
 
-  /// `fields` are whole lines, as in HTTP/1.1. `Connection: close` becomes a GOAWAY.
+  /// `fields` are whole lines, as in HTTP/1.1. `Connection: close` announces the goodbye.
   void respond(const http2_stream& on, int status, std::string_view fields, bool has_body);
   /// The stream has another piece.
   void resume(const http2_stream& which);
   void reset(const http2_stream& which);
+  /// The first of two GOAWAYs. The client is to send no more requests, but those on their way are handled.
+  void announce_goodbye();
+  [[nodiscard]] bool goodbye_is_due(millis running_ms) const;
   /// Tells the client that no request after those received will be handled.
   void say_goodbye();
   void renew_allowance();
@@ -68,6 +71,7 @@ class http2_session {
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
   std::int64_t allowance_ = free_frames;
   std::optional<refusal> fault_;
+  std::optional<millis> announced_ms_;    // the goodbye, by the loop's running time
   std::size_t newest_request_bytes_ = 0;  // of its frames, during receive()
   std::size_t room_bytes_ = 0;            // during frame()
   std::size_t body_bytes_ = 0;            // likewise

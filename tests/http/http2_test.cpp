@@ -256,6 +256,19 @@ TEST_P(http2, a_client_that_is_sent_away_still_gets_all_that_it_has_asked_for) {
   EXPECT_TRUE(client.is_dropped());
 }
 
+TEST_P(http2, a_request_that_crosses_the_goodbye_is_answered) {
+  http2_client client(events, address);
+  const int first = hold(client);
+  held[0].respond({.headers = "Connection: close\r\n", .body = "move"});
+  pass(50);
+  const int crossing = hold(client);  // it has read nothing yet
+  ASSERT_EQ(held.size(), 2);
+  held[1].respond({.body = "served"});
+  EXPECT_EQ(client.await(first).body, "move");
+  EXPECT_EQ(client.await(crossing).body, "served");
+  EXPECT_TRUE(client.is_dropped());
+}
+
 TEST_P(http2, only_a_connection_that_has_nothing_but_a_standby_gives_up_its_place) {
   serve({.max_connections = 2});
   http2_client spare(events, address);
