@@ -5,6 +5,7 @@ install(DIRECTORY scenarios DESTINATION share/touchline)
 install(FILES packaging/alerts.yml packaging/grafana.json packaging/haproxy.cfg packaging/haproxy.lua
               packaging/nginx-publishing.conf DESTINATION share/touchline)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME touchline.conf)
+install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 30-touchline.conf)
 install(DIRECTORY docs DESTINATION share/doc/touchline)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/touchline)
 install(FILES ${CMAKE_BINARY_DIR}/npm/node_modules/hls.js/LICENSE DESTINATION share/doc/touchline

@@ -61,6 +61,7 @@ class LostInMidSegment(unittest.TestCase):
         port = launch.reserve_ports()
         servers = "".join(f"  server {name} 127.0.0.1:{edges.server_port} no-check\n" for name in "ab")
         start_haproxy_with(stack, servers, folder, f"127.0.0.1:{port}")
+        self.stack, self.servers, self.folder = stack, servers, folder
         self.player = stack.enter_context(closing(http.client.HTTPConnection("127.0.0.1", port)))
         self.player.sock = socket.socket()
         self.player.sock.bind(("127.0.0.7", 0))
@@ -86,6 +87,27 @@ class LostInMidSegment(unittest.TestCase):
             self.assertEqual(path, "/v1/s/token/7.m4s")
             self.assertEqual((fields["Host"], fields["User-Agent"]), (sent["Host"], sent["User-Agent"]))
             self.assertEqual(fields.get_all("X-Forwarded-For"), ["192.0.2.9", "127.0.0.7"])
+
+    def test_haproxy_does_the_same_over_http2(self) -> None:
+        folder, port = self.folder / "tls", launch.reserve_ports()
+        (folder / "logs").mkdir(parents=True)
+        pem = folder / "live.pem"
+        request = (
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /CN=localhost"
+        )
+        pem.write_bytes(
+            subprocess.check_output([*request.split(), "-keyout", "-"], stderr=subprocess.DEVNULL)
+        )
+        start_haproxy_with(self.stack, self.servers, folder, f"127.0.0.1:{port}", pem)
+        curl = ["curl", "-s", "--noproxy", "*", "--cacert", str(pem), "-w", "%{stderr}%{http_version}"]
+        url = f"https://localhost:{port}/v1/s/token/7.m4s?closes"
+        got = until(
+            lambda: subprocess.run([*curl, url], capture_output=True), lambda run: run.returncode == 0
+        )
+        self.assertEqual(got.stderr, b"2")
+        self.assertTrue(got.stdout == self.segment)
+        asked = [(path, fields["Host"]) for path, fields in self.seen]
+        self.assertEqual(asked, [("/v1/s/token/7.m4s?closes", f"localhost:{port}")] * 2)
 
     def test_haproxy_has_a_player_served_although_each_edge_that_it_tries_is_full(self) -> None:
         answer, body = self.get("?full")
@@ -127,6 +149,7 @@ class Balancers(unittest.TestCase):
         joined = rig.enter("browser")
         until(lambda: rig.get(joined["urls"][0] + "/0.m4s?wait=1000"), is_ok)  # the match has begun
         master = rig.request("GET", joined["playlist"], headers={"Accept-Encoding": "gzip"})
+        self.assertEqual(master.status, 200, master.body)
         self.assertEqual((master.headers["Content-Encoding"], master.body[:2]), ("gzip", b"\x1f\x8b"))
         self.survive_each_loss(rig, self.settled_player(rig))
 

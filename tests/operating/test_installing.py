@@ -19,7 +19,8 @@ class Installing(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.root = self.folder / "root"
         (self.root / "var/lib/dpkg").mkdir(parents=True)
-        for name in "getent", "install", "systemctl":  # postinst would reach outside that root with them
+        # postinst would reach outside that root with these.
+        for name in "getent", "install", "systemctl", "systemd-sysctl":
             (self.folder / name).symlink_to("/bin/true")
 
     def dpkg(self, *words: str | Path) -> None:

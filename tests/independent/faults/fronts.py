@@ -1,4 +1,5 @@
 """What stands between viewers and edges: nginx as the CDN, and HAProxy behind the shared URL."""
+import re
 import subprocess
 from pathlib import Path
 
@@ -20,7 +21,7 @@ class Fronts:
 
     def start(self) -> None:
         self.start_cdn()
-        own = _HAPROXY_SETTINGS.read_text().replace(":443 ssl crt /etc/haproxy/live.pem", self._balancer)
+        own = re.sub(":443 ssl crt .*", self._balancer, _HAPROXY_SETTINGS.read_text())
         own = own.replace("/usr/share/touchline", f"'{_HAPROXY_SETTINGS.parent}'")
         own = own.replace("unix@/run/haproxy/", f"abns@{self._balancer.rsplit(':', 1)[1]}-")
         (self._folder / "haproxy.cfg").write_text(own + self._printed("haproxy"))
