@@ -11,8 +11,7 @@ or from the checker's own drawing, by up to 113 in luma. One of those came in se
 | e157d46f | 2 of 3 | 7100 |
 | ea078ed5 | 4 of 6 | 7100, and not 7101 or 7102 |
 
-**Cause.** Text that is drawn by several threads at once can come out differently, so there is a race in the painter or in Pango, Cairo or FreeType under it. Where it lies is not traced.
-A small program drew 912 labels and figures, in every language and at widths of 320 and 640, in shuffled orders, and compared their pixels.
+**Narrowing it down.** A small program drew 912 labels and figures, in every language and at widths of 320 and 640, in shuffled orders, and compared their pixels.
 
 | Drawn by | Orders in which a band differed |
 |---|---|
@@ -20,7 +19,20 @@ A small program drew 912 labels and figures, in every language and at widths of 
 | Three threads | 12 of 14 |
 | Three threads, one at a time under a lock | 0 of 10 |
 
-The differences that were read were all in one Hindi label at a width of 320, where a line of it was lost or moved. That is too small to read in either form. The rehearsal's own bands were not looked at.
-The first guess was that a thread's fonts depend on what it drew before, and the first row rules that out.
+The first guess was that a thread's fonts depend on what it drew before, and the first row rules that out. The painter also meets all that Pango and Cairo ask of threads.
 
-**Open.** A lock round the painter is the likely fix. It has been tried only in that program, since a slow logo would then hold up every band, and its cost has not been measured. There is no expected failure.
+**Cause.** Pango 1.50.12 guards against recursion with one flag for the whole process, `in_get_metrics` in `pangocairo-font.c`. A thread that measures a font while another has the flag set gets an approximate character width of 0, and
+keeps it for as long as it has that font. `pango-layout.c` takes its margin for line breaks from that width. A tester, a model, found this by reading Pango, and proved it: of 1,824 wrapped bands, 6 differed in each of 4 runs, and none did once the flag was thread-local.
+They were Arabic and Persian, at widths up to 1,920.
+
+**Fix.** One mutex is held while Pango lays text out, which is when it measures fonts. Every read of a layout goes through the one function that takes it.
+
+| Option | Verdict |
+|---|---|
+| A patched Pango | Debian's would no longer do. |
+| A lock round the whole painter | A slow logo would hold up every band. |
+| A lock round measuring and drawing text | It works, but glyphs are then rasterised one thread at a time too. |
+| Measuring each font once under a lock, in advance | Pango picks fallback fonts as it lays out, so we do not know them in advance. |
+| **A lock round layout only** | Chosen. Rasterising, logos and encoding stay parallel. |
+
+**Test.** `painter.draws_the_same_text_on_several_threads_as_on_one` failed in 5 runs of 5 without the lock.

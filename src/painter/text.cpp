@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <mutex>
 
 #include "painter/items.h"
 
@@ -20,6 +21,11 @@ constexpr int largest_wrapped_size = 16;
 constexpr int smallest_legible_size = 12;
 /// None of these is a surname.
 constexpr std::array name_suffixes{"Jr", "Jr.", "Junior", "Júnior", "Filho", "II", "III"};
+
+/// Held while Pango lays text out, though each thread has its own fonts. Pango guards the measuring of a font
+/// with one flag for the whole process (`in_get_metrics` in pangocairo-font.c). A thread that finds it set
+/// keeps a character width of 0 for that font, which moves line breaks.
+std::mutex layout_mutex;
 
 PangoContext* shared_context() {
   thread_local const auto context = [] {
@@ -86,14 +92,14 @@ class text final : public item {
     if (shrinks() && slot.width < width()) {
       content_.contains("wrap") ? wrap_in(slot) : cut_to(slot.width);
     }
-    if (pango_layout_get_unknown_glyphs_count(layout_.get()) > 0) {
+    if (pango_layout_get_unknown_glyphs_count(laid_out()) > 0) {
       band_.flaw = '"' + words_ + "\" has a character that no font here can draw. Leave that out.";
     }
     const PangoRectangle used = extents();
-    const double top = pango_layout_get_line_count(layout_.get()) > 1
+    const double top = pango_layout_get_line_count(laid_out()) > 1
                            ? (slot.height - used.height) / 2
                            : ((slot.height + (capital_height * size_)) / 2) -
-                                 pango_units_to_double(pango_layout_get_baseline(layout_.get()));
+                                 pango_units_to_double(pango_layout_get_baseline(laid_out()));
     // Tiny glyphs overhang their advances, and would leave the safe area.
     const rectangle limit = slot.inset(-std::floor(band_.job.scale));
     cairo_rectangle(band_.target.context(), std::round(limit.x), slot.y, std::round(limit.width),
@@ -102,7 +108,7 @@ class text final : public item {
     cairo_move_to(band_.target.context(), std::round(slot.x + ((slot.width - used.width) / 2) - used.x),
                   std::round(slot.y + top));
     band_.target.use(ink());
-    pango_cairo_show_layout(band_.target.context(), layout_.get());
+    pango_cairo_show_layout(band_.target.context(), laid_out());
     cairo_reset_clip(band_.target.context());
   }
 
@@ -156,11 +162,11 @@ class text final : public item {
 
   /// So that no word is left alone on the last.
   void balance_lines(double width) {
-    const int lines = pango_layout_get_line_count(layout_.get());
+    const int lines = pango_layout_get_line_count(laid_out());
     while (width > 2 * size_) {
       const double tried = width - size_;
       pango_layout_set_width(layout_.get(), pango_units_from_double(tried));
-      if (pango_layout_get_line_count(layout_.get()) > lines || extents().width > tried) {
+      if (pango_layout_get_line_count(laid_out()) > lines || extents().width > tried) {
         break;
       }
       width = tried;
@@ -168,9 +174,16 @@ class text final : public item {
     pango_layout_set_width(layout_.get(), pango_units_from_double(width));
   }
 
+  /// Whatever reads the layout gets it here. Pango keeps the lines until the next change.
+  [[nodiscard]] PangoLayout* laid_out() const {
+    const std::scoped_lock lock(layout_mutex);
+    pango_layout_get_extents(layout_.get(), nullptr, nullptr);
+    return layout_.get();
+  }
+
   [[nodiscard]] PangoRectangle extents() const {
     PangoRectangle logical{};
-    pango_layout_get_pixel_extents(layout_.get(), nullptr, &logical);
+    pango_layout_get_pixel_extents(laid_out(), nullptr, &logical);
     return logical;
   }
 
