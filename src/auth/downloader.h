@@ -24,6 +24,7 @@ struct download_request {
 struct download_answer {
   long status = 0;
   std::string body;
+  std::string location;  // of a redirect that was not followed
 };
 
 class downloader {

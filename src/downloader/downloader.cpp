@@ -83,6 +83,9 @@ download_answer curl_downloader::exchange(const download_request& asked) const {
   }
   download_answer answer{.body = std::move(document.text)};
   curl_easy_getinfo(request.get(), CURLINFO_RESPONSE_CODE, &answer.status);
+  const char* location = nullptr;
+  curl_easy_getinfo(request.get(), CURLINFO_REDIRECT_URL, &location);
+  answer.location = location != nullptr ? location : "";
   return answer;
 }
 

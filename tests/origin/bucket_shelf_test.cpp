@@ -30,11 +30,13 @@ class ScriptedBucket : public ::testing::Test {
   /// The last answer is repeated.
   void answer(const http::request& request, const http::response_handle& reply) {
     authorization = request.header("authorization");
+    targets.push_back(fmt::format("{}?{}", request.path, request.query));
     if (answers.empty()) {
       unanswered.push_back(reply);
       return;
     }
-    reply.json(answers.front().first, answers.front().second);
+    const auto& [status, body] = answers.front();
+    reply.respond({.status = status, .headers = status == 307 ? location : "", .body = body});
     if (answers.size() > 1) {
       answers.pop_front();
     }
@@ -58,6 +60,8 @@ class ScriptedBucket : public ::testing::Test {
   std::deque<std::pair<int, std::string>> answers{{200, ""}};
   std::vector<http::response_handle> unanswered;
   std::string authorization;
+  std::vector<std::string> targets;
+  std::string location;  // the header of a 307
   std::shared_ptr<const shelf> bucket;
 };
 
@@ -81,6 +85,49 @@ TEST_F(ScriptedBucket, APassingRefusalIsRepeated) {
   answers = {{503, ""}, {307, ""}, {200, ""}, {403, ""}};
   EXPECT_EQ(put(), "");
   EXPECT_EQ(answers.size(), 1);
+}
+
+TEST_F(ScriptedBucket, AnUploadThatTimedOutIsRepeatedButNoOtherBadRequest) {
+  answers = {{400, "<Error><Code>RequestTimeout</Code></Error>"},
+             {400, "<Error><Code>BadDigest</Code></Error>"},
+             {200, ""}};
+  EXPECT_THAT(put(), HasSubstr("BadDigest"));
+}
+
+TEST_F(ScriptedBucket, ATemporaryRedirectIsFollowedButNotToAnotherServerInTheClear) {
+  answers = {{307, ""}, {200, ""}};
+  location = fmt::format("Location: http://127.0.0.1:{}/moved/object?rk=1\r\n", server.port());
+  EXPECT_EQ(put(), "");
+  EXPECT_EQ(targets.back(), "/moved/object?rk=1");
+  EXPECT_THAT(authorization, HasSubstr("Credential=KEY/"));
+
+  answers = {{307, ""}, {200, ""}};
+  location = fmt::format("Location: http://localhost:{}/moved/object?rk=1\r\n", server.port());
+  EXPECT_EQ(put(), "");
+  EXPECT_EQ(targets.back(), targets.front());
+}
+
+std::string listing_page(const std::string& token, const std::string& contents = "") {
+  return fmt::format(
+      "<ListBucketResult><IsTruncated>{}</IsTruncated><NextContinuationToken>{}</NextContinuationToken>{}"
+      "</ListBucketResult>",
+      !token.empty(), token, contents);
+}
+
+TEST_F(ScriptedBucket, AListingGoesOnByItsTokenPastEmptyPages) {
+  answers = {{200, listing_page("1ue/+G=")},
+             {200, listing_page("next")},
+             {200, listing_page("", "<Contents><Key>cluster/0/000000000/ab</Key><Size>5</Size></Contents>")},
+             {204, ""}};
+  EXPECT_EQ(failure_of([this] { bucket->erase_pages({}, all_pages); }), "");
+  ASSERT_EQ(targets.size(), 4);
+  EXPECT_EQ(targets[1], "/replays/?continuation-token=1ue%2F%2BG%3D&list-type=2&prefix=cluster%2F0%2F");
+  EXPECT_EQ(targets[3], "/replays/cluster/0/000000000/ab?");
+}
+
+TEST_F(ScriptedBucket, AListingThatGoesRoundInCirclesFails) {
+  answers = {{200, listing_page("a")}, {200, listing_page("b")}, {200, listing_page("a")}};
+  EXPECT_THAT(failure_of([this] { static_cast<void>(bucket->list({})); }), HasSubstr("does not list"));
 }
 
 TEST_F(ScriptedBucket, AMissingObjectIsToldFromAMissingBucket) {

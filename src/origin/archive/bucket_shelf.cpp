@@ -26,10 +26,6 @@ constexpr std::size_t max_object_bytes = std::size_t{16} << 20;
 constexpr int max_repeats = 2;
 constexpr std::chrono::milliseconds first_pause{50};
 
-bool may_pass(long status) {
-  return status == 307 || status == 429 || status / 100 == 5;
-}
-
 /// S3's own name for a failure. Empty if it gave none.
 std::string error_code_in(const std::string& body) {
   std::string code;
@@ -40,6 +36,17 @@ std::string error_code_in(const std::string& body) {
   return code;
 }
 
+bool may_pass(const auth::download_answer& answer) {
+  return answer.status == 307 || answer.status == 429 || answer.status / 100 == 5 ||
+         (answer.status == 400 && error_code_in(answer.body) == "RequestTimeout");
+}
+
+/// A signed request leaves its own server only under TLS.
+bool may_follow(const std::string& url, const std::string& location) {
+  return location.starts_with("https://") ||
+         location.starts_with(url.substr(0, url.find('/', url.find("//") + 2) + 1));
+}
+
 std::string body_of(auth::download_answer answer) {
   if (answer.status / 100 != 2) {
     const std::string code = error_code_in(answer.body);
@@ -47,6 +54,11 @@ std::string body_of(auth::download_answer answer) {
         fmt::format("the bucket answered {}{}{}", answer.status, code.empty() ? "" : " ", code));
   }
   return std::move(answer.body);
+}
+
+/// Signature Version 4 leaves a tilde as it is.
+std::string query_escaped(std::string_view text) {
+  return absl::StrReplaceAll(util::percent_encoded(text), {{"%7E", "~"}});
 }
 
 /// With its slash.
@@ -108,13 +120,12 @@ class bucket_shelf final : public shelf {
   /// In the order of their names, for as long as `visit` gives true.
   void visit_objects(const std::string& folder,
                      const std::function<bool(const std::string& name, bool is_empty)>& visit) const {
-    std::string after;
+    std::string resume;
+    std::set<std::string> tokens;
     for (bool more = true; more;) {
       // libcurl 7.88 signs the query as it is given, so it must be in order and escaped.
-      const std::string query =
-          "?list-type=2&prefix=" + folder + (after.empty() ? "" : "&start-after=" + after);
-      const xml::document listing =
-          xml::parse(body_of(call("GET", absl::StrReplaceAll(query, {{"/", "%2F"}}))));
+      const xml::document listing = xml::parse(
+          body_of(call("GET", fmt::format("?{}list-type=2&prefix={}", resume, query_escaped(folder)))));
       xmlNode* result = xmlDocGetRootElement(listing.get());
       const auto require = [this](bool holds) {
         if (!holds) {
@@ -122,16 +133,18 @@ class bucket_shelf final : public shelf {
         }
       };
       require(xml::is_named(result, "ListBucketResult"));
-      const std::string began_after = after;
       for (xmlNode* object : xml::children(result, "Contents")) {
-        after = xml::content(xml::last_child(object, "Key"));
-        require(after.starts_with(folder));
-        if (!visit(after, xml::content(xml::last_child(object, "Size")) == "0")) {
+        const std::string name = xml::content(xml::last_child(object, "Key"));
+        require(name.starts_with(folder));
+        if (!visit(name, xml::content(xml::last_child(object, "Size")) == "0")) {
           return;
         }
       }
+      // A page may be empty and still have more after it, so only its token says where to go on.
       more = xml::content(xml::last_child(result, "IsTruncated")) == "true";
-      require(!more || after > began_after);
+      const std::string token = xml::content(xml::last_child(result, "NextContinuationToken"));
+      require(!more || (!token.empty() && tokens.insert(token).second));
+      resume = "continuation-token=" + query_escaped(token) + "&";
     }
   }
 
@@ -164,20 +177,23 @@ class bucket_shelf final : public shelf {
 
   [[nodiscard]] auth::download_answer call(const char* method, const std::string& target,
                                            std::string_view body = {}, bool must_go = true) const {
-    const auth::download_request request{
-        .url = settings_.url + "/" + target,
-        .ca_file = settings_.ca_file,
-        .body = std::string(body),
-        .headers = {"Content-Type: application/octet-stream",
-                    "x-amz-content-sha256: " + util::to_hex(util::sha256(body))},
-        .method = method,
-        .s3_region = settings_.region,
-        .s3_credentials = credentials(),
-        .timeout_ms = body.empty() ? read_timeout_ms : write_timeout_ms,
-        .max_bytes = max_object_bytes};
+    auth::download_request request{.url = settings_.url + "/" + target,
+                                   .ca_file = settings_.ca_file,
+                                   .body = std::string(body),
+                                   .headers = {"Content-Type: application/octet-stream",
+                                               "x-amz-content-sha256: " + util::to_hex(util::sha256(body))},
+                                   .method = method,
+                                   .s3_region = settings_.region,
+                                   .s3_credentials = credentials(),
+                                   .timeout_ms = body.empty() ? read_timeout_ms : write_timeout_ms,
+                                   .max_bytes = max_object_bytes};
     auth::download_answer answer = exchange(request, must_go);
-    for (int repeat = 0; repeat < max_repeats && may_pass(answer.status); ++repeat) {
-      std::this_thread::sleep_for(first_pause * (1 << repeat));
+    for (int repeat = 0; repeat < max_repeats && may_pass(answer); ++repeat) {
+      if (answer.status == 307 && may_follow(request.url, answer.location)) {
+        request.url = answer.location;
+      } else {
+        std::this_thread::sleep_for(first_pause * (1 << repeat));
+      }
       answer = exchange(request, must_go);
     }
     return answer;

@@ -31,7 +31,7 @@ constexpr auto warning_period = 5s;
 constexpr auto default_environment = std::to_array<std::pair<const char*, const char*>>({
     // etcd's load here is light, and with a thread a core Go spends more on waking them than on the work.
     {"GOMAXPROCS", "2"},
-    // Origins never read old revisions.
+    // Only a backup reads an old revision, and has this long to read the keys that must be of one moment.
     {"ETCD_AUTO_COMPACTION_RETENTION", "30s"},
     // The most that etcd recommends, and four times its default.
     {"ETCD_QUOTA_BACKEND_BYTES", "8589934592"},
