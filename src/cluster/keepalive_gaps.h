@@ -29,6 +29,9 @@ class keepalive_gaps {
     return sorted[1];
   }
 
+  /// The longest of the last keepalive's period and the one before.
+  [[nodiscard]] millis recent_ms() const { return std::max(longest_ms_[0], longest_ms_[1]); }
+
  private:
   static constexpr std::size_t periods_kept = 4;
 

@@ -117,6 +117,18 @@ millis peer_health::timeout_ms() const {
                   std::min(static_cast<millis>(own_lag_ms_ * timeout_per_lag), tune::max_peer_timeout_ms()));
 }
 
+/// A peer that has been silent for over a period is gone, and says nothing of the network's speed.
+millis peer_health::common_gap_now_ms() const {
+  std::vector<peer_gap> heard;
+  for (const auto& [peer, run] : keepalives_) {
+    if (const millis silent_ms = clock_.running_ms() - run.last_ms;
+        !run.ended && silent_ms <= segment_period_ms) {
+      heard.push_back({std::max(silent_ms, run.gaps.recent_ms()), view_.node(peer).site()});
+    }
+  }
+  return common_gap_ms(std::move(heard), view_.map().sites_size());
+}
+
 void peer_health::tick() {
   const millis now_ms = clock_.now_ms();
   const millis period_ms = tune::keepalive_every_ms();
@@ -125,6 +137,7 @@ void peer_health::tick() {
   own_lag_ms_ = std::max(own_lag_ms_ * fading, static_cast<double>(lag_ms));
   due_ms_ = now_ms + clock_.next_tick_in_ms(period_ms);
   ticker_.once(due_ms_ - now_ms, [this] { tick(); });
+  panic_.observe(common_gap_now_ms(), now_ms);
 
   std::vector<node_id> to_tell;
   std::ranges::copy_if(fallbacks_, std::back_inserter(to_tell),

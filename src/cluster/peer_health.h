@@ -15,6 +15,7 @@
 #include "cluster/gossip.h"
 #include "cluster/keepalive_gaps.h"
 #include "cluster/map_view.h"
+#include "cluster/panic.h"
 #include "rpc/transport.h"
 #include "util/scheduler.h"
 
@@ -32,6 +33,8 @@ class peer_health {
   /// For a peer from which nothing is otherwise due. Asks it for an answer, and is false if one is overdue.
   bool probe(node_id peer);
 
+  /// Many peers in several sites look slow, so no slowness is to be acted on (panic.h).
+  [[nodiscard]] bool panicking() const { return panic_.on(); }
   /// The map has it in service, and it takes connections.
   [[nodiscard]] bool in_service(node_id peer) const;
   /// Also not a suspect and, if it is of this site, in the site's gossip.
@@ -60,6 +63,7 @@ class peer_health {
 
  private:
   void tick();
+  [[nodiscard]] millis common_gap_now_ms() const;
   void receive(node_id from, std::string_view message);
 
   util::scheduler& clock_;
@@ -84,6 +88,7 @@ class peer_health {
   std::vector<node_id> told_;  // those of them that were in service at the last tick
   std::function<void(node_id)> on_keepalive_;
   std::function<bool()> overloaded_ = [] { return false; };
+  panic_state panic_;
   util::timer ticker_;
   millis due_ms_;          // of the next tick
   double own_lag_ms_ = 0;  // the worst of the last few seconds

@@ -74,6 +74,11 @@ inline duration keepalive_every_ms({"keepalive_every_ms", 100, "ms", 10, 1000,
 inline ratio alarm_after_gaps(
     {"alarm_after_gaps", 1.7, "times", 1.1, 1000,
      "A fallback tells standby requests that a machine is silent after this many of its usual gaps."});
+inline duration panic_gap_ms(
+    {"panic_gap_ms", 400, "ms", 0, 60'000,
+     "An edge panics when a third of its peers' keepalives, in four sites, are this far apart."});
+inline duration panic_calm_ms({"panic_calm_ms", 2 * segment_period_ms, "ms", 0, 600'000,
+                               "Panic ends once they have not been for this long."});
 inline ratio hedge_share({"hedge_share", 0.1, "of all work", 0, 1,
                           "The budget for rendering a late peer's work again."});
 inline count steal_from_peers({"steal_from_peers", 3, "machines", 0, 100,
