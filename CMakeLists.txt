@@ -15,9 +15,10 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-# g++ 12 warns of overlaps (GCC bug 105329) and overruns inside std::string that cannot happen.
+# g++ 12 warns of overlaps (GCC bug 105329) and overruns inside std::string that cannot happen. It also takes the
+# files of a unity build for headers, and so warns of their private types.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
-                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-array-bounds>")
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-array-bounds;-Wno-subobject-linkage>")
 
 include(cmake/dependencies.cmake)
 include(cmake/embed.cmake)
@@ -82,6 +83,7 @@ touchline_program(touchline src/main backup edge origin ctl)
 touchline_program(touchline-tools tools/main edge rehearsal ingest reporting tracing)
 file(GLOB transcoder_sources CONFIGURE_DEPENDS tools/transcoder/*.cpp)
 add_executable(touchline-transcoder ${transcoder_sources})
+touchline_unity(touchline-transcoder)
 touchline_link(touchline-transcoder PRIVATE ingest PkgConfig::transcoding CURL::libcurl)
 set_target_properties(touchline-transcoder PROPERTIES SUFFIX -${PROJECT_VERSION})
 add_dependencies(touchline-tools touchline-transcoder)

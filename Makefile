@@ -62,7 +62,7 @@ fuzz:
 
 lint: test-tools
 	scripts/install-packages lint
-	cmake -S . -B $(LINT) -G Ninja -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON --log-level=WARNING
+	cmake -S . -B $(LINT) -G Ninja -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON -DTOUCHLINE_UNITY=OFF --log-level=WARNING
 	cmake --build $(LINT) --target touchline_generated
 	scripts/lint $(LINT)
 

@@ -36,5 +36,5 @@ std::span<const touchline::util::embedded_file> touchline::embedded::@name@() {
 }
 ]])
   target_sources(${target} PRIVATE ${out}.cc)
-  set_source_files_properties(${out}.cc PROPERTIES OBJECT_DEPENDS "${files}")
+  set_source_files_properties(${out}.cc PROPERTIES OBJECT_DEPENDS "${files}" SKIP_UNITY_BUILD_INCLUSION ON)
 endfunction()

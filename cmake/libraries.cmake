@@ -10,6 +10,18 @@ file(CONFIGURE OUTPUT generated/build_paths.h @ONLY CONTENT [[
 #define TOUCHLINE_PROGRAM "@CMAKE_BINARY_DIR@/touchline"
 ]])
 
+# Eight files are compiled as one, so that their headers are parsed and instantiated once. Private names must
+# therefore be unique within a library. `make lint` reads each file alone, and so checks its includes.
+option(TOUCHLINE_UNITY "Compile several files as one" ON)
+function(touchline_unity target)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ${TOUCHLINE_UNITY})
+endfunction()
+
+# For a file of LIBRARY that some program replaces with its own at link time, which needs an object to itself.
+function(touchline_replaceable library file)
+  set_source_files_properties(${file} TARGET_DIRECTORY touchline_${library} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+endfunction()
+
 # Thin archives name their objects, where ordinary ones copy them. No library is installed.
 set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qc --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
 
@@ -31,6 +43,7 @@ function(touchline_tests name)
     return()
   endif()
   add_executable(${name}_tests ${sources})
+  touchline_unity(${name}_tests)
   target_include_directories(${name}_tests PRIVATE tests)
   target_link_libraries(${name}_tests PRIVATE touchline_all GTest::gmock_main ${rapidcheck})
   target_precompile_headers(${name}_tests REUSE_FROM test_headers)
@@ -76,10 +89,12 @@ function(touchline_library folder)
     set(out ${CMAKE_BINARY_DIR}/generated/${name}/${stem}.pb)
     add_custom_command(OUTPUT ${out}.cc ${out}.h DEPENDS ${proto}
       COMMAND protobuf::protoc -I ${CMAKE_SOURCE_DIR}/${root} --cpp_out=lite:${CMAKE_BINARY_DIR}/generated ${proto})
+    set_source_files_properties(${out}.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
     list(APPEND sources ${out}.cc)
     touchline_generate(${name}_${stem} ${out}.cc)
   endforeach()
   add_library(touchline_${name} STATIC ${sources})
+  touchline_unity(touchline_${name})
   add_dependencies(touchline_${name} touchline_generated)
   target_include_directories(touchline_${name} PUBLIC ${root})
   target_precompile_headers(touchline_${name} REUSE_FROM common_headers)
@@ -100,6 +115,7 @@ function(touchline_program name folder)
   file(GLOB commands CONFIGURE_DEPENDS ${folder}/*.cpp)
   list(FILTER commands EXCLUDE REGEX "/main\\.cpp$")
   add_executable(${name} ${commands})
+  touchline_unity(${name})
   touchline_link(${name} PRIVATE command_line ${ARGN})
   target_precompile_headers(${name} REUSE_FROM common_headers)
 endfunction()

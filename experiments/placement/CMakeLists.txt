@@ -12,4 +12,5 @@ function(touchline_variant name source)
 endfunction()
 
 # A losing design of placement, chosen by the environment variable PLACEMENT_DESIGN.
+touchline_replaceable(placement ${CMAKE_SOURCE_DIR}/src/placement/placement_service.cpp)
 touchline_variant(touchline_rival rival_edges.cpp placement_rivals)

@@ -11,7 +11,7 @@
 namespace touchline::cluster {
 namespace {
 
-constexpr std::size_t checksum_bytes = 32;
+constexpr std::size_t witness_checksum_bytes = 32;
 constexpr millis loss_shown_ms = 3'600'000;
 
 bool lacks_a_start_of(const store_history& one, const store_history& other) {
@@ -35,7 +35,7 @@ bool confirms(const earlier_starts& excerpt) {
 /// Empty if the file is missing or damaged.
 testimony load(const std::filesystem::path& file) try {
   const std::string bytes = util::read_file(file);
-  const std::string body = bytes.substr(std::min(bytes.size(), checksum_bytes));
+  const std::string body = bytes.substr(std::min(bytes.size(), witness_checksum_bytes));
   testimony saved;
   return bytes.starts_with(util::sha256(body)) && saved.ParseFromString(body) ? saved : testimony();
 } catch (const std::system_error&) {

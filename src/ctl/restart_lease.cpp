@@ -10,8 +10,8 @@ namespace touchline::ctl {
 namespace {
 
 constexpr const char* route = "/v1/restart";
-constexpr std::chrono::seconds renewal_period{1};
-constexpr std::chrono::milliseconds poll_period{250};
+constexpr std::chrono::seconds lease_renewal_period{1};
+constexpr std::chrono::milliseconds lease_poll_period{250};
 
 }  // namespace
 
@@ -76,7 +76,7 @@ void restart_lease::acquire() {
     const auto lapsed = std::chrono::steady_clock::now() + options_.lapses_after;
     const util::json first_seen = lease.at("version");
     while (lease.at("version") == first_seen && std::chrono::steady_clock::now() < lapsed) {
-      std::this_thread::sleep_for(poll_period);
+      std::this_thread::sleep_for(lease_poll_period);
       lease = ask("GET", route);
     }
     if (is_anothers() && lease.at("version") != first_seen) {
@@ -94,7 +94,7 @@ void restart_lease::acquire() {
 void restart_lease::renew_until(const std::stop_token& stop) {
   std::condition_variable_any stopped;
   std::unique_lock held(lock_);
-  while (!stopped.wait_for(held, stop, renewal_period, [&] { return stop.stop_requested(); })) {
+  while (!stopped.wait_for(held, stop, lease_renewal_period, [&] { return stop.stop_requested(); })) {
     try {
       if (acquired_) {
         write(options_.holder);

@@ -11,7 +11,7 @@ namespace {
 
 using util::priority;
 
-constexpr int requests_per_turn = 8;
+constexpr int streams_per_turn = 8;
 constexpr std::size_t read_bytes = std::size_t{16} << 10;
 /// Of one connection's requests that wait, and likewise of its responses that had to be copied.
 constexpr std::size_t max_held_bytes = std::size_t{256} << 10;
@@ -153,7 +153,7 @@ void http2_connection::handle_requests() {
   if (!lent_) {  // a request brings earlier responses' acknowledgements, and the socket is in the cache
     std::ranges::for_each(streams(), &http2_stream::check_delivery);
   }
-  for (int served = 0; served < requests_per_turn && next_request() != nullptr; ++served) {
+  for (int served = 0; served < streams_per_turn && next_request() != nullptr; ++served) {
     next_request()->handle(peer_);
   }
   if (!lent_) {

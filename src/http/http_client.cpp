@@ -12,7 +12,7 @@ namespace {
 
 /// Well under any server's idle limit, so that a request never meets a connection as it is being closed.
 constexpr millis max_idle_ms = 4000;
-constexpr millis sweep_period_ms = 1000;
+constexpr millis client_sweep_ms = 1000;
 
 }  // namespace
 
@@ -53,7 +53,7 @@ class http_client::pool {
     }
     const idle_connection newest = idle.back();
     idle.pop_back();
-    if (loop_.now_ms() - newest.since_ms > max_idle_ms + sweep_period_ms) {
+    if (loop_.now_ms() - newest.since_ms > max_idle_ms + client_sweep_ms) {
       newest.connection->close();  // the loop has not been running
     }
     return newest.connection;
@@ -62,7 +62,7 @@ class http_client::pool {
   void give_back(const std::string& origin, handle connection) {
     idle_[origin].push_back({connection, loop_.now_ms()});
     if (!sweeper_.pending()) {
-      sweeper_.every(sweep_period_ms, [this] { close_idle(); });
+      sweeper_.every(client_sweep_ms, [this] { close_idle(); });
     }
   }
 

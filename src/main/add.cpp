@@ -67,7 +67,7 @@ int run(const add_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_add(CLI::App& app) {
   auto options = std::make_shared<add_options>();
   options->common.declare(app);
   app.add_flag("--no-wait", options->no_wait, "Do not wait until the new machines run and serve");
@@ -79,7 +79,7 @@ action declare(CLI::App& app) {
 }
 
 const command add("add", "Tell a running cluster of the machines and sites that its settings have gained",
-                  declare);
+                  declare_add);
 
 }  // namespace
 }  // namespace touchline::cli

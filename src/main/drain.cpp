@@ -9,7 +9,7 @@ namespace {
 
 using step = int (*)(const maintenance_options&, const ctl::name_list&);
 
-action declare(CLI::App& app, const char* examples, step run) {
+action declare_drain(CLI::App& app, const char* examples, step run) {
   auto options = std::make_shared<maintenance_options>();
   auto names = std::make_shared<ctl::name_list>();
   options->declare(app);
@@ -62,21 +62,19 @@ int remove(const maintenance_options& options, const ctl::name_list& names) {
 const command drain_command("drain",
                             "Move viewers and data off machines or sites, and wait until they can be stopped",
                             [](CLI::App& app) {
-                              return declare(app, R"(Examples:
+                              return declare_drain(app, R"(Examples:
   touchline drain --cluster /tmp/touchline s0-m1
   touchline drain --cluster /etc/touchline london paris)",
-                                             drain);
+                                                   drain);
                             });
 
-const command undrain_command("undrain", "Put drained machines or sites back, once they are healthy",
-                              [](CLI::App& app) {
-                                return declare(app,
-                                               "Example:\n  touchline undrain --cluster /tmp/touchline s0-m1",
-                                               undrain);
-                              });
+const command undrain_command(
+    "undrain", "Put drained machines or sites back, once they are healthy", [](CLI::App& app) {
+      return declare_drain(app, "Example:\n  touchline undrain --cluster /tmp/touchline s0-m1", undrain);
+    });
 
 const command remove_command("remove", "Retire edges, sites or origins for good", [](CLI::App& app) {
-  return declare(app, "Example:\n  touchline remove --cluster /tmp/touchline s2", remove);
+  return declare_drain(app, "Example:\n  touchline remove --cluster /tmp/touchline s2", remove);
 });
 
 }  // namespace

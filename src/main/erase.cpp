@@ -40,7 +40,7 @@ int run(const erase_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_erase(CLI::App& app) {
   auto options = std::make_shared<erase_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--member", options->member, "The `sub` of the member's tokens")->required();
@@ -51,7 +51,7 @@ Example:
   return [options] { return run(*options); };
 }
 
-const command erase("erase", "End a member's sessions, and forget whose they were", declare);
+const command erase("erase", "End a member's sessions, and forget whose they were", declare_erase);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -99,7 +99,7 @@ int run(const impressions_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_impressions(CLI::App& app) {
   auto options = std::make_shared<impressions_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--match,match", options->match, "The match (final)")->check(check_match_name);
@@ -120,7 +120,8 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command impressions("impressions", "Show a match's impressions for the whole network", declare);
+const command impressions("impressions", "Show a match's impressions for the whole network",
+                          declare_impressions);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -244,7 +244,7 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
   }
 }
 
-action declare(CLI::App& app) {
+action declare_init(CLI::App& app) {
   auto options = std::make_shared<init_options>();
   app.add_option("--dir", options->dir, "Where touchline.toml, keys/, hosts/ and cluster.json go")
       ->required();
@@ -283,7 +283,7 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command init("init", "Write settings and keys for a cluster on real hosts", declare);
+const command init("init", "Write settings and keys for a cluster on real hosts", declare_init);
 
 }  // namespace
 }  // namespace touchline::cli

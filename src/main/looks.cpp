@@ -39,7 +39,7 @@ int run(const looks_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_looks(CLI::App& app) {
   auto options = std::make_shared<looks_options>();
   options->match.declare(app);
   for (upload& each : options->uploads) {
@@ -54,7 +54,7 @@ Example:
   return [options] { return run(*options); };
 }
 
-const command looks("looks", "Show or change a match's line-ups, theme and crests", declare);
+const command looks("looks", "Show or change a match's line-ups, theme and crests", declare_looks);
 
 }  // namespace
 }  // namespace touchline::cli

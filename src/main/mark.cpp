@@ -30,7 +30,7 @@ int run(const mark_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_mark(CLI::App& app) {
   auto options = std::make_shared<mark_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--match,match", options->match, "The match")->required()->check(check_match_name);
@@ -41,7 +41,7 @@ action declare(CLI::App& app) {
 }
 
 const command mark("mark", "Mark each session's picture for a while, so that a restream can be traced",
-                   declare);
+                   declare_mark);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -120,7 +120,7 @@ int run_node(cluster::node_settings settings) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_node(CLI::App& app) {
   struct options {
     std::string settings;
     std::string name;
@@ -137,7 +137,7 @@ action declare(CLI::App& app) {
   };
 }
 
-const command node_command("node", "Run one edge, origin or etcd member in the foreground", declare);
+const command node_command("node", "Run one edge, origin or etcd member in the foreground", declare_node);
 
 }  // namespace
 }  // namespace touchline::cli

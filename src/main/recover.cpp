@@ -38,7 +38,7 @@ disk_trust await_trust(const std::filesystem::path& folder) {
   return origin::trust_in(folder, log);
 }
 
-action declare(CLI::App& app) {
+action declare_recover(CLI::App& app) {
   auto options = std::make_shared<recover_options>();
   app.add_option("how", options->how, "What the member's log asks for")
       ->required()
@@ -89,7 +89,8 @@ Example:
   };
 }
 
-const command recover("recover", "Start etcd again after two or three origin machines were lost", declare);
+const command recover("recover", "Start etcd again after two or three origin machines were lost",
+                      declare_recover);
 
 }  // namespace
 }  // namespace touchline::cli

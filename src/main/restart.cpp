@@ -80,7 +80,7 @@ int run(const restart_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_restart(CLI::App& app) {
   auto options = std::make_shared<restart_options>();
   options->common.declare(app);
   app.add_option("--with", options->command,
@@ -96,7 +96,7 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command restart("restart", "Restart every node during a match, a few at a time", declare);
+const command restart("restart", "Restart every node during a match, a few at a time", declare_restart);
 
 }  // namespace
 }  // namespace touchline::cli

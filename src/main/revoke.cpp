@@ -153,7 +153,7 @@ int run(const revoke_options& options) {
                                                              : change_member(cluster, options);
 }
 
-action declare(CLI::App& app) {
+action declare_revoke(CLI::App& app) {
   auto options = std::make_shared<revoke_options>();
   add_cluster_option(app, options->cluster);
   CLI::Option_group* whom = app.add_option_group("Whom");
@@ -173,7 +173,7 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command revoke("revoke", "Shut out members, or end one session", declare);
+const command revoke("revoke", "Shut out members, or end one session", declare_revoke);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -16,7 +16,7 @@ struct rights_options {
   bool everywhere = false;
 };
 
-std::string in_words(const util::json& rule) {
+std::string rights_in_words(const util::json& rule) {
   const auto countries = rule.front().get<std::vector<std::string>>();
   if (countries.empty()) {
     return rule.contains("allow") ? "nowhere" : "everywhere";
@@ -58,14 +58,14 @@ int run(const rights_options& options) {
     rule[options.everywhere ? "deny" : "allow"] = options.allowed;
     rule = options.match.change("PUT", "/rights", util::dump(rule));
   }
-  fmt::print("{} may be watched {}.\n", options.match.name, in_words(rule));
+  fmt::print("{} may be watched {}.\n", options.match.name, rights_in_words(rule));
   if (!options.denied.empty() && !options.allows_unknown) {
     fmt::print("Viewers whose country is not known are kept out.\n");
   }
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_rights(CLI::App& app) {
   auto options = std::make_shared<rights_options>();
   options->match.declare(app);
   CLI::Option* allow =
@@ -87,7 +87,7 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command rights("rights", "Show or set the countries in which a match may be watched", declare);
+const command rights("rights", "Show or set the countries in which a match may be watched", declare_rights);
 
 }  // namespace
 }  // namespace touchline::cli

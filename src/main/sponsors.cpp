@@ -41,7 +41,7 @@ int run(const sponsors_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_sponsors(CLI::App& app) {
   auto options = std::make_shared<sponsors_options>();
   options->match.declare(app);
   CLI::Option* sponsor = app.add_option("sponsor", options->sponsor, "The one to add, change or withdraw");
@@ -65,7 +65,7 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command sponsors("sponsors", "List, add, change or withdraw a match's sponsors", declare);
+const command sponsors("sponsors", "List, add, change or withdraw a match's sponsors", declare_sponsors);
 
 }  // namespace
 }  // namespace touchline::cli

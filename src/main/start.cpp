@@ -172,7 +172,7 @@ int run(const start_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_start(CLI::App& app) {
   auto options = std::make_shared<start_options>();
   options->here.declare(app);
   app.add_option("--only", options->only, "Only these nodes or sites")->delimiter(',');
@@ -200,7 +200,7 @@ Examples:
   return [options] { return run(options->join.url.empty() ? *options : after_joining(*options)); };
 }
 
-const command start("start", "Run this host's nodes of a cluster", declare);
+const command start("start", "Run this host's nodes of a cluster", declare_start);
 
 }  // namespace
 }  // namespace touchline::cli

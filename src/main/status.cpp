@@ -187,7 +187,7 @@ int run(const status_options& options) {
   return origins_healthy && none_listed && state != "down" && state != "degraded" ? 0 : 1;
 }
 
-action declare(CLI::App& app) {
+action declare_status(CLI::App& app) {
   auto options = std::make_shared<status_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
@@ -202,7 +202,8 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command status("status", "Show each site's state, load and delay, and what it is short of", declare);
+const command status("status", "Show each site's state, load and delay, and what it is short of",
+                     declare_status);
 
 }  // namespace
 }  // namespace touchline::cli

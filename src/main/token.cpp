@@ -37,7 +37,7 @@ std::string token_for(const token_options& options) {
   return options.kind == "operator" ? cluster.operator_token : cluster.publisher_token;
 }
 
-action declare(CLI::App& app) {
+action declare_token(CLI::App& app) {
   auto options = std::make_shared<token_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("kind", options->kind, "Whose token (member)")
@@ -57,7 +57,7 @@ action declare(CLI::App& app) {
 
 const command token(
     "token", "Print a token: a new member's, the monitor's, the operator's, the publisher's or a new host's",
-    declare);
+    declare_token);
 
 }  // namespace
 }  // namespace touchline::cli

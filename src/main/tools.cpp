@@ -11,7 +11,7 @@
 namespace touchline::cli {
 namespace {
 
-action declare(CLI::App& app) {
+action declare_tools(CLI::App& app) {
   app.prefix_command();
   app.set_help_flag();
   return [&app]() -> int {
@@ -28,18 +28,18 @@ action declare(CLI::App& app) {
   };
 }
 
-const command up("up", up_summary, declare);
-const command feed("feed", feed_summary, declare);
-const command ingest("ingest", ingest_summary, declare);
-const command encoder("encoder", encoder_summary, declare);
-const command preview("preview", preview_summary, declare);
-const command statsbomb("statsbomb", statsbomb_summary, declare);
-const command watch("watch", watch_summary, declare);
-const command trace("trace", trace_summary, declare);
-const command report("report", report_summary, declare);
-const command plan("plan", plan_summary, declare);
-const command rehearse("rehearse", rehearse_summary, declare);
-const command rehearse_worker("rehearse-worker", rehearse_worker_summary, declare);
+const command up("up", up_summary, declare_tools);
+const command feed("feed", feed_summary, declare_tools);
+const command ingest("ingest", ingest_summary, declare_tools);
+const command encoder("encoder", encoder_summary, declare_tools);
+const command preview("preview", preview_summary, declare_tools);
+const command statsbomb("statsbomb", statsbomb_summary, declare_tools);
+const command watch("watch", watch_summary, declare_tools);
+const command trace("trace", trace_summary, declare_tools);
+const command report("report", report_summary, declare_tools);
+const command plan("plan", plan_summary, declare_tools);
+const command rehearse("rehearse", rehearse_summary, declare_tools);
+const command rehearse_worker("rehearse-worker", rehearse_worker_summary, declare_tools);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -7,7 +7,7 @@
 namespace touchline::cli {
 namespace {
 
-action declare(CLI::App& app) {
+action declare_tunables(CLI::App& app) {
   app.footer(
       "To try other values, set them in the nodes' environment:\n"
       "  TOUCHLINE_TUNABLES=render_deadline_ms=280,hedge_share=0 touchline rehearse scenarios/steady.toml");
@@ -21,7 +21,8 @@ action declare(CLI::App& app) {
   };
 }
 
-const command tunables("tunables", "List the numbers that decide what an edge does under load", declare);
+const command tunables("tunables", "List the numbers that decide what an edge does under load",
+                       declare_tunables);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -141,7 +141,7 @@ int run(const viewer_options& options) {
   return sessions.empty() ? 1 : 0;
 }
 
-action declare(CLI::App& app) {
+action declare_viewer(CLI::App& app) {
   auto options = std::make_shared<viewer_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("member", options->member, "The `sub` of the member's token")->required();
@@ -152,7 +152,8 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command viewer("viewer", "Look into a member's sessions, edges, renditions and trouble", declare);
+const command viewer("viewer", "Look into a member's sessions, edges, renditions and trouble",
+                     declare_viewer);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -13,7 +13,7 @@ constexpr auto box_type_and_version = "emsg\1\0\0\0"sv;
 constexpr auto scheme_and_empty_value = "https://aomedia.org/emsg/ID3\0\0"sv;
 constexpr auto id3_version_and_flags = "ID3\4\0\0"sv;
 constexpr auto frame_flags_and_utf8 = "\0\0\3"sv;
-constexpr std::size_t box_header_bytes = 32 + scheme_and_empty_value.size();
+constexpr std::size_t emsg_header_bytes = 32 + scheme_and_empty_value.size();
 constexpr std::size_t id3_header_bytes = 10;  // of the tag, and of each frame
 
 template <class Unsigned>
@@ -37,7 +37,7 @@ std::size_t content_size(const text_frame& frame) {
 }  // namespace
 
 std::size_t emsg_size(std::initializer_list<text_frame> frames) {
-  std::size_t size = box_header_bytes + id3_header_bytes;
+  std::size_t size = emsg_header_bytes + id3_header_bytes;
   for (const text_frame& frame : frames) {
     size += id3_header_bytes + content_size(frame);
   }
@@ -55,7 +55,7 @@ void append_emsg(std::string& out, const emsg_timing& timing, std::initializer_l
   out += scheme_and_empty_value;
 
   out += id3_version_and_flags;
-  append_synchsafe(out, size - box_header_bytes - id3_header_bytes);
+  append_synchsafe(out, size - emsg_header_bytes - id3_header_bytes);
   for (const text_frame& frame : frames) {
     out += "TXXX";
     append_synchsafe(out, content_size(frame));

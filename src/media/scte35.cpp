@@ -22,7 +22,7 @@ constexpr std::string_view scte_identifier = "CUEI";
 constexpr std::uint64_t ticks_a_ms = 90;
 constexpr std::uint64_t pts_mask = (std::uint64_t{1} << 33) - 1;
 constexpr std::size_t crc_bytes = 4;
-constexpr auto scheme = "urn:scte:scte35:2013:bin\0"sv;
+constexpr auto cue_scheme = "urn:scte:scte35:2013:bin\0"sv;
 constexpr std::size_t max_cue_box_bytes = 16'384;
 /// Those that start a break, each before any that can be nested in it: none, a break, ad blocks, placement
 /// opportunities and single ads. The next number ends it.
@@ -213,7 +213,7 @@ std::string write_splice_info(const splice& one) {
 
 bool has_cue(std::string_view emsg) {
   field_reader fields(emsg);
-  return fields.skip(fields.number(1) == 1 ? 23 : 3).rest().starts_with(scheme);
+  return fields.skip(fields.number(1) == 1 ? 23 : 3).rest().starts_with(cue_scheme);
 }
 
 std::string cue_boxes_of(std::string_view segment) {
@@ -258,7 +258,7 @@ std::string write_cue_box(const splice& one) {
     append_words(out, {1U << 24, 1000});  // the version, and the timescale
     append_number(out, static_cast<std::uint64_t>(one.time_ms()), 8);
     append_words(out, {one.duration_ms(), one.event_id()});
-    out.append(scheme).append(1, '\0').append(write_splice_info(one));
+    out.append(cue_scheme).append(1, '\0').append(write_splice_info(one));
   });
   return out;
 }

@@ -12,8 +12,8 @@
 namespace touchline::media {
 namespace {
 
-constexpr const char* damaged = "its fMP4 boxes are damaged";
-constexpr std::size_t box_header_bytes = 8;
+constexpr const char* damaged_segment = "its fMP4 boxes are damaged";
+constexpr std::size_t plain_header_bytes = 8;
 
 void copy_field(field_reader& from, std::string& out, std::size_t width_bytes) {
   append_number(out, from.number(width_bytes), width_bytes);
@@ -117,9 +117,9 @@ class segment_template::builder {
       return;
     }
     for (const std::size_t at : std::exchange(offset_fields_, {})) {
-      add_to_u32(head_, at, head_.size() + box_header_bytes);
+      add_to_u32(head_, at, head_.size() + plain_header_bytes);
     }
-    write_growing_field(box_header_bytes + data_bytes_, first_gap_);
+    write_growing_field(plain_header_bytes + data_bytes_, first_gap_);
     head_ += "mdat";
 
     if (patches_.empty()) {
@@ -166,7 +166,7 @@ class segment_template::builder {
     fields.skip(width_if(flags & has_description_index));
     track.default_duration = (flags & has_default_duration) != 0 ? fields.u32() : frame_duration_;
     track.default_size = fields.number(width_if(flags & has_default_size));
-    require(!fields.overran(), damaged);
+    require(!fields.overran(), damaged_segment);
     next_offset_ = track.base_offset;
     std::optional<std::size_t> start_field;
     while (const auto child = take_box(traf)) {
@@ -217,7 +217,7 @@ class segment_template::builder {
       copy_field(fields, head_, width_if(flags & has_sample_flags));
       copy_field(fields, head_, width_if(flags & has_composition_offsets));
     }
-    require(!fields.overran(), damaged);
+    require(!fields.overran(), damaged_segment);
   }
 
   /// Passes over a run's next sample, if most of it is still to be cut.
@@ -245,7 +245,7 @@ class segment_template::builder {
   }
 
   void write_sample(std::size_t size, const track_header& track) {
-    require(size > 0 && size <= unclaimed_bytes_ && next_offset_ <= segment_.size() - size, damaged);
+    require(size > 0 && size <= unclaimed_bytes_ && next_offset_ <= segment_.size() - size, damaged_segment);
     const std::string_view sample = segment_.substr(next_offset_, size);
     next_offset_ += size;
     unclaimed_bytes_ -= size;

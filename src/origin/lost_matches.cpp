@@ -5,7 +5,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 100;
+constexpr millis loss_check_ms = 100;
 
 }  // namespace
 
@@ -13,7 +13,7 @@ lost_matches::lost_matches(util::scheduler& clock, const cluster::cluster_clock&
                            metadata_cache& matches, std::function<std::optional<match_id>()> highest_at_edges)
     : time_(time), matches_(matches), highest_at_edges_(std::move(highest_at_edges)), timer_(clock) {
   check();
-  timer_.every(check_period_ms, [this] { check(); });
+  timer_.every(loss_check_ms, [this] { check(); });
 }
 
 /// The write loses if it is only this origin that is behind.

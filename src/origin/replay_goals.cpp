@@ -7,7 +7,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 1000;
+constexpr millis goal_check_ms = 1000;
 
 class goals_note final : public operation {
  public:
@@ -35,7 +35,7 @@ class goals_note final : public operation {
 replay_goals::replay_goals(util::scheduler& clock, const metadata_cache& matches, publish_queue& requests,
                            const sessions::accounts& impressions)
     : matches_(matches), requests_(requests), impressions_(impressions), timer_(clock) {
-  timer_.every(check_period_ms, [this] { check_matches(); });
+  timer_.every(goal_check_ms, [this] { check_matches(); });
 }
 
 void replay_goals::check_matches() {

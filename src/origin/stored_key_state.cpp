@@ -6,7 +6,7 @@ namespace touchline::origin {
 namespace {
 
 constexpr std::string_view folder = "key-state/";
-constexpr millis period_ms = 1000;
+constexpr millis key_state_period_ms = 1000;
 constexpr millis first_read_retry_ms = 250;
 
 }  // namespace
@@ -27,7 +27,7 @@ void stored_key_state::exchange() {
     if (result.answered()) {
       take(result);
     }
-    timer_.once(own_ ? period_ms : first_read_retry_ms, [this] { exchange(); });
+    timer_.once(own_ ? key_state_period_ms : first_read_retry_ms, [this] { exchange(); });
   });
 }
 

@@ -7,7 +7,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 200;
+constexpr millis finality_check_ms = 200;
 /// Times the bill's number, so that a bill of any size is finished in the end.
 constexpr millis least_time_for_bill_ms = 15'000;
 constexpr std::uint64_t runs_billed_a_ms = 1000;
@@ -81,7 +81,7 @@ totals_finalizer::totals_finalizer(util::scheduler& clock, const cluster::cluste
                                    const metadata_cache& matches, publish_queue& requests,
                                    sessions::origin_sessions& sessions)
     : clock_(clock), time_(time), matches_(matches), requests_(requests), sessions_(sessions), timer_(clock) {
-  timer_.every(check_period_ms, [this] { check_matches(); });
+  timer_.every(finality_check_ms, [this] { check_matches(); });
 }
 
 void totals_finalizer::check_matches() {

@@ -20,7 +20,7 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis tick_ms = 100;
+constexpr millis upkeep_ms = 100;
 
 /// A node of 0.6.0, which states no features, neither makes nor keeps announcements of receipts.
 std::function<bool()> announces(const cluster::map_view& view) {
@@ -59,7 +59,7 @@ class edge_sessions_impl final : public edge_sessions {
                                                 revocations_.unlisted_pages().end());
       report.set_list_verdict(revocations_.verdict());
     });
-    timer_.every(tick_ms, [this] {
+    timer_.every(upkeep_ms, [this] {
       replicas_.tick();
       reporter_.tick();
       channel_.flush();  // so that repair requests share a write with this turn's keepalives

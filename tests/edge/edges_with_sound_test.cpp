@@ -8,7 +8,7 @@ namespace touchline::testing {
 namespace {
 
 constexpr std::size_t video_bytes = 115'000;
-constexpr std::size_t sound_bytes = 33'000;
+constexpr std::size_t sound_track_bytes = 33'000;
 
 struct sending_edge {
   struct viewer {
@@ -26,7 +26,7 @@ struct sending_edge {
       : window(clock), logos(clock, window), sound_after_ms(sound_ms) {}
 
   void begin_burst(millis base_ms) {
-    window.expect(viewers.size(), video_bytes + sound_bytes, 2000, 350);
+    window.expect(viewers.size(), video_bytes + sound_track_bytes, 2000, 350);
     for (std::uint32_t number = 0; number < viewers.size(); ++number) {
       ready.push_back({number, congestion::traffic_class::video, base_ms});
     }
@@ -37,7 +37,7 @@ struct sending_edge {
       const response next = ready.front();
       const bool video = next.traffic == congestion::traffic_class::video;
       simulated_tcp& to = video ? viewers[next.viewer].video : viewers[next.viewer].sound;
-      const std::size_t bytes = video ? video_bytes : sound_bytes;
+      const std::size_t bytes = video ? video_bytes : sound_track_bytes;
       window.sending(to, 0, bytes, next.traffic, next.viewer);
       const auto ask_for_sound = [this, next] {
         ready.push_back({next.viewer, congestion::traffic_class::sound, next.base_ms});

@@ -8,7 +8,7 @@
 namespace touchline::testing {
 namespace {
 
-constexpr std::uint32_t fit = 900;
+constexpr std::uint32_t fit_in_link = 900;
 
 /// Three sites behind one queue. Each is told a third of its rate.
 struct stated_queue {
@@ -32,13 +32,13 @@ struct stated_queue {
 std::uint64_t late_if_twice_what_fits_comes_in(millis span_ms) {
   std::uint64_t late = 0;
   for (const millis phase_ms : {500, 1000, 1500}) {
-    stated_queue net(fit, fit);
+    stated_queue net(fit_in_link, fit_in_link);
     net.crowd.servers.world.run_for(phase_ms);
-    net.crowd.join(2 * fit, span_ms);
+    net.crowd.join(2 * fit_in_link, span_ms);
     const auto seen = net.crowd.run_s(16);
     late += seen.late + seen.behind;
-    EXPECT_GE(net.crowd.admitted, fit / 2);
-    EXPECT_LE(net.crowd.admitted, fit * 2 / 3);
+    EXPECT_GE(net.crowd.admitted, fit_in_link / 2);
+    EXPECT_LE(net.crowd.admitted, fit_in_link * 2 / 3);
   }
   return late;
 }
@@ -64,32 +64,32 @@ TEST(stated_link, known_issue_one_that_comes_in_half_a_second_is_late) {
 
 /// The send window gives way to them, so bursts are slow, and the rate is doubted.
 TEST(stated_link, known_issue_others_downloads_keep_joins_out_of_a_link_with_four_times_the_need) {
-  stated_queue net(4 * fit, 4 * fit);
+  stated_queue net(4 * fit_in_link, 4 * fit_in_link);
   std::deque<simulated_download> downloads;
   for (int added = 0; added < 8; ++added) {
     downloads.emplace_back(net.crowd.servers.world, net.crowd.servers.queue);
   }
   net.crowd.run_s(6);
-  net.crowd.join(fit, 15'000);
+  net.crowd.join(fit_in_link, 15'000);
   const auto seen = net.crowd.run_s(16);
   EXPECT_EQ(seen.late, 0) << seen;
   // The downloads keep the queue full, so now and then it drops a handshake or a segment twice.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seen.late + seen.joins_failed, fit / 200), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seen.late + seen.joins_failed, fit_in_link / 200), "");
 }
 
 TEST(stated_link, a_drop_to_the_stated_rate_behind_a_short_queue_makes_nobody_late) {
-  stated_queue net(100 * fit, 1.8 * fit, {.queue_ms = 20});
-  net.crowd.join(fit, 8000);
+  stated_queue net(100 * fit_in_link, 1.8 * fit_in_link, {.queue_ms = 20});
+  net.crowd.join(fit_in_link, 8000);
   ASSERT_EQ(net.crowd.run_s(14).joins_failed, 0);
-  net.crowd.servers.queue.mbit_s = net.crowd.mbit_s_for(1.8 * fit);
+  net.crowd.servers.queue.mbit_s = net.crowd.mbit_s_for(1.8 * fit_in_link);
   const auto seen = net.crowd.run_s(8);
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
 }
 
 TEST(stated_link, a_site_that_goes_silent_while_the_links_are_at_their_limit_makes_nobody_late) {
   for (const millis after_ms : {0, 600, 1100}) {
-    stated_queue net(fit, fit, {.nodes_in_queue = true, .all_shards = true});
-    net.crowd.join(fit, 8000);
+    stated_queue net(fit_in_link, fit_in_link, {.nodes_in_queue = true, .all_shards = true});
+    net.crowd.join(fit_in_link, 8000);
     ASSERT_GT(net.crowd.run_s(14).joins_failed, 0);
     net.crowd.servers.world.run_for(after_ms);
     net.crowd.servers.silence(0);
@@ -102,7 +102,7 @@ TEST(stated_link, a_site_that_goes_silent_while_the_links_are_at_their_limit_mak
 /// difference.
 double growth_when_a_silent_site_is_marked_dead(std::uint64_t seed) {
   simulated_crowd crowd({.sites = 5, .segment_bytes = 13'000, .seed = seed, .all_shards = true});
-  crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit);
+  crowd.servers.queue.mbit_s = crowd.mbit_s_for(fit_in_link);
   edge_costs costs = https_costs;
   costs.stated_mbit_s = crowd.mbit_s_for(100);
   crowd.servers.set_costs(costs);
@@ -176,24 +176,24 @@ TEST(stated_link, known_issue_three_segments_at_once_are_late_on_full_links_with
 }
 
 TEST(stated_link, a_rate_that_is_four_times_too_high_is_corrected_before_the_link_is_overfilled) {
-  stated_queue net(fit, 4 * fit);
-  net.crowd.join(2 * fit, 60'000);
+  stated_queue net(fit_in_link, 4 * fit_in_link);
+  net.crowd.join(2 * fit_in_link, 60'000);
   const auto seen = net.crowd.run_s(100);
-  EXPECT_LT(net.crowd.admitted, fit);
+  EXPECT_LT(net.crowd.admitted, fit_in_link);
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
 }
 
 TEST(stated_link, the_correction_ends_by_the_clock) {
-  stated_queue net(4 * fit, 4 * fit);
+  stated_queue net(4 * fit_in_link, 4 * fit_in_link);
   const edge::load_controller& load = net.crowd.servers.edges[0].core.load();
-  net.crowd.join(fit, 4000);
+  net.crowd.join(fit_in_link, 4000);
   net.crowd.run_s(10);
   const std::uint32_t stated = load.limit();
-  EXPECT_GT(stated, 2 * fit / 3);
-  net.crowd.servers.queue.mbit_s = net.crowd.mbit_s_for(0.8 * fit);
+  EXPECT_GT(stated, 2 * fit_in_link / 3);
+  net.crowd.servers.queue.mbit_s = net.crowd.mbit_s_for(0.8 * fit_in_link);
   net.crowd.run_s(8);
   EXPECT_EQ(load.state(), load_state::full);
-  net.crowd.servers.queue.mbit_s = net.crowd.mbit_s_for(4 * fit);
+  net.crowd.servers.queue.mbit_s = net.crowd.mbit_s_for(4 * fit_in_link);
   net.crowd.run_s(45);
   EXPECT_NEAR(load.limit(), stated, 20);
 }

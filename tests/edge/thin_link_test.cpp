@@ -6,13 +6,13 @@
 namespace touchline::testing {
 namespace {
 
-constexpr std::size_t segment_bytes = 500'000;
+constexpr std::size_t thin_segment_bytes = 500'000;
 
 /// At 400 Mbit/s a link carries 200 viewers, and joins stop at 57% of that.
 struct thin_link : ::testing::TestWithParam<std::uint64_t> {
   void start(double mbit_s, std::uint32_t viewers_each) {
     net.set_costs({.render_ms = 0.5, .link_mbit_s = mbit_s});
-    net.set_segment_bytes(segment_bytes);
+    net.set_segment_bytes(thin_segment_bytes);
     net.start_match(1);
     net.join(1, 6 * viewers_each, 10'000);
     net.run_s(15);
@@ -52,7 +52,7 @@ TEST(thin_links, room_on_one_is_not_filled_while_the_others_have_more_than_that_
   const auto admitted = [](double first_mbit_s) {
     simulated_network net({.sites = 1, .machines = 3});
     net.set_costs({.render_ms = 0.5, .link_mbit_s = 400});
-    net.set_segment_bytes(segment_bytes);
+    net.set_segment_bytes(thin_segment_bytes);
     net.start_match(1);
     net.join(1, 300, 20'000);
     net.run_s(25);
@@ -77,8 +77,8 @@ struct measured_link : ::testing::Test {
         while (!window.is_open()) {
           world.run_for(1);
         }
-        window.sending(client, 0, segment_bytes + sound_bytes, congestion::traffic_class::video);
-        client.send(world, link, world.now_ms(), segment_bytes + sound_bytes, [](double /*at_ms*/) {});
+        window.sending(client, 0, thin_segment_bytes + sound_bytes, congestion::traffic_class::video);
+        client.send(world, link, world.now_ms(), thin_segment_bytes + sound_bytes, [](double /*at_ms*/) {});
         cost.segment_sent(segment_period_ms, clients.size());
       }
       world.run_for(std::max<millis>(end_ms - world.now_ms(), 0));

@@ -9,11 +9,11 @@
 namespace touchline::ingest {
 namespace {
 
-constexpr std::int64_t second_us = 1'000'000;
+constexpr std::int64_t one_second_us = 1'000'000;
 
 /// The files are named by `pattern` and their numbers.
 media_playlist window(int first, int last, const std::string& pattern = "{}",
-                      std::int64_t duration_us = 2 * second_us) {
+                      std::int64_t duration_us = 2 * one_second_us) {
   media_playlist playlist;
   for (int number = first; number <= last; ++number) {
     playlist.segments.push_back({number, duration_us, {fmt::format(fmt::runtime(pattern), number)}});
@@ -25,7 +25,7 @@ class PlaylistFollower : public testing::Test {
  protected:
   /// The new files, with | for a discontinuity. Polls are a second apart.
   std::string poll(const media_playlist& playlist) {
-    return absl::StrJoin(follower.update(playlist, now_us += second_us), " ",
+    return absl::StrJoin(follower.update(playlist, now_us += one_second_us), " ",
                          [](std::string* out, const due_segment& each) {
                            *out += (each.listed.discontinuity ? "|" : "") + each.listed.media.uri;
                          });
@@ -48,7 +48,7 @@ TEST_F(PlaylistFollower, GivesTheNextSegmentACueThatWasListedTooLateForItsOwn) {
     media_playlist playlist = window(0, last);
     playlist.segments.at(3).splices.emplace_back().set_time_ms(1999);
     std::vector<std::int64_t> times_ms;
-    for (const due_segment& due : follower.update(playlist, now_us += second_us)) {
+    for (const due_segment& due : follower.update(playlist, now_us += one_second_us)) {
       std::ranges::transform(due.listed.splices, std::back_inserter(times_ms), &media::splice::time_ms);
     }
     return times_ms;
@@ -91,7 +91,7 @@ class FetchingFollower : public testing::Test {
   /// `run` is that of the packager, which decides the segments' bytes.
   std::string poll(const media_playlist& playlist, int run = 0) {
     run_now = run;
-    return absl::StrJoin(follower.update(playlist, now_us += second_us), " ",
+    return absl::StrJoin(follower.update(playlist, now_us += one_second_us), " ",
                          [this](std::string* out, const due_segment& each) {
                            follower.note_fetched(each, hash_of(each.listed));
                            *out += (each.listed.discontinuity ? "|" : "") + each.listed.media.uri;
@@ -165,7 +165,7 @@ TEST_F(FetchingFollower, RepeatsNothingWhenANewSessionHasOtherNamesAndOtherBytes
 
 TEST_F(FetchingFollower, FollowsARestartUnderTheSameNamesThatIsNeverSeenToGoBack) {
   poll(window(0, 1));
-  now_us += 8 * second_us;
+  now_us += 8 * one_second_us;
   EXPECT_EQ(poll(window(0, 3), 1), "|0 1 2 3");
 }
 
@@ -195,7 +195,7 @@ TEST(PlaylistFollowerSimulation, GivesEverySegmentOnceAndNeverDatesOneLate) {
     const auto between = [&random](int least, int most) {
       return std::uniform_int_distribution(least, most)(random);
     };
-    const std::int64_t duration_us = between(1, 10) * second_us;
+    const std::int64_t duration_us = between(1, 10) * one_second_us;
     const int listed = between(0, 1) == 0 ? 1000 : between(5, 8);
     const int before = between(7, 30);
     const std::int64_t restart_us = ((before + 1) * duration_us) + (between(0, 60'000) * 1000);

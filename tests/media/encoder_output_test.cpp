@@ -11,14 +11,14 @@ namespace {
 
 constexpr std::string_view inputs = "-f lavfi -i testsrc=size=128x72:rate=5 -f lavfi -i sine=r=48000 ";
 
-std::string encode(const std::string& options) {
+std::string encode_file(const std::string& options) {
   const testing::scratch_folder folder;
   testing::ffmpeg(fmt::format("{} -t 1 {} {}/out", inputs, options, folder.path().string()));
   return util::read_file(folder.path() / "out");
 }
 
 std::string codecs_of(const std::string& options) {
-  const std::string file = encode(options + " -strict -2 -movflags empty_moov+delay_moov -f mp4");
+  const std::string file = encode_file(options + " -strict -2 -movflags empty_moov+delay_moov -f mp4");
   return read_init(file).value_or(init_info{}).codecs;
 }
 
@@ -42,10 +42,10 @@ TEST(Containers, AreToldApartByTheirBytes) {
   EXPECT_EQ(identify(segment.substr(0, segment.size() - 1)), container::truncated_mp4);
   EXPECT_EQ(identify(hls.init.substr(0, 100)), container::truncated_mp4);
   EXPECT_EQ(identify(hls.init + segment), container::whole_mp4);
-  EXPECT_EQ(identify(encode("-f mp4")), container::whole_mp4);
-  EXPECT_EQ(identify(encode("-f mpegts")), container::mpeg_ts);
-  EXPECT_EQ(identify(encode("-f matroska")), container::matroska);
-  const std::string file = encode("-movflags empty_moov+frag_keyframe -f mp4");
+  EXPECT_EQ(identify(encode_file("-f mp4")), container::whole_mp4);
+  EXPECT_EQ(identify(encode_file("-f mpegts")), container::mpeg_ts);
+  EXPECT_EQ(identify(encode_file("-f matroska")), container::matroska);
+  const std::string file = encode_file("-movflags empty_moov+frag_keyframe -f mp4");
   EXPECT_EQ(identify(file.substr(file.find("moof") - 4)), container::fmp4_with_absolute_offsets);
   EXPECT_EQ(identify(std::string(1880, 'G')), container::unknown);
   EXPECT_EQ(identify("segment 17"), container::unknown);

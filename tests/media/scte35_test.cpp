@@ -43,7 +43,7 @@ std::string describe(const std::string& bytes, std::int64_t frame_us = 0) {
   return splices.empty() ? "" : describe(splices.front());
 }
 
-std::string cues_in(const std::string& tags) {
+std::string cues_tagged(const std::string& tags) {
   const hls_playlist playlist = read_playlist(
       "#EXTM3U\r\n#EXT-X-PROGRAM-DATE-TIME:2027-01-04T20:00:00.000+0100\r\n#EXTINF:2.5,\r\na.ts\r\n" + tags +
       "\n#EXTINF:2,\nb.ts\n");
@@ -97,12 +97,13 @@ TEST(scte35, damage_and_encryption_are_noticed) {
 
 TEST(hls_cues, reads_each_spelling_of_cue_out) {
   for (const char* value : {"30", "30.000", "DURATION=30", "Duration=\"30\"", "\"30\"", "30,BREAKID=4"}) {
-    EXPECT_EQ(cues_in(std::string("#EXT-X-CUE-OUT:") + value), "break_start 0 at 2500 for 30000;") << value;
+    EXPECT_EQ(cues_tagged(std::string("#EXT-X-CUE-OUT:") + value), "break_start 0 at 2500 for 30000;")
+        << value;
   }
-  EXPECT_EQ(cues_in("#EXT-X-CUE-OUT"), "break_start 0 at 2500 for 0;");
-  EXPECT_EQ(cues_in("#EXT-X-CUE-IN"), "break_end 0 at 2500 for 0;");
+  EXPECT_EQ(cues_tagged("#EXT-X-CUE-OUT"), "break_start 0 at 2500 for 0;");
+  EXPECT_EQ(cues_tagged("#EXT-X-CUE-IN"), "break_end 0 at 2500 for 0;");
   for (const char* value : {"8/30", "ElapsedTime=8.000,Duration=30,SCTE35=/DA="}) {
-    EXPECT_EQ(cues_in(std::string("#EXT-X-CUE-OUT-CONT:") + value), "break_start 0 at -5500 for 30000;")
+    EXPECT_EQ(cues_tagged(std::string("#EXT-X-CUE-OUT-CONT:") + value), "break_start 0 at -5500 for 30000;")
         << value;
   }
 }
@@ -111,16 +112,16 @@ TEST(hls_cues, reads_sections_in_tags) {
   const std::string text = absl::Base64Escape(time_signal(0x34));
   for (const std::string& tag : {"#EXT-OATCLS-SCTE35:" + text, "#EXT-X-SPLICEPOINT-SCTE35:" + text,
                                  "#EXT-X-SCTE35:CUE=\"" + text + "\",CUE-OUT=YES"}) {
-    EXPECT_EQ(cues_in(tag), "break_start 34 at 2500 for 30000;") << tag;
+    EXPECT_EQ(cues_tagged(tag), "break_start 34 at 2500 for 30000;") << tag;
   }
-  EXPECT_EQ(cues_in("#EXT-OATCLS-SCTE35:AAAA"), unreadable_cues);
+  EXPECT_EQ(cues_tagged("#EXT-OATCLS-SCTE35:AAAA"), unreadable_cues);
 }
 
 TEST(hls_cues, a_tag_for_a_return_may_repeat_the_bytes_of_the_start) {
   EXPECT_EQ(
-      cues_in(fmt::format(R"(#EXT-X-SCTE35:CUE="{}",CUE-IN=YES)", absl::Base64Escape(time_signal(0x34)))),
+      cues_tagged(fmt::format(R"(#EXT-X-SCTE35:CUE="{}",CUE-IN=YES)", absl::Base64Escape(time_signal(0x34)))),
       "break_end 34 at 2500 for 30000;");
-  EXPECT_EQ(cues_in(R"(#EXT-X-DATERANGE:ID="a",SCTE35-IN=0x)" + util::to_hex(time_signal(0x34))),
+  EXPECT_EQ(cues_tagged(R"(#EXT-X-DATERANGE:ID="a",SCTE35-IN=0x)" + util::to_hex(time_signal(0x34))),
             "break_end 34 at 2500 for 30000;");
 }
 
@@ -129,7 +130,8 @@ TEST(hls_cues, a_later_tag_withdraws_an_earlier_one_of_its_event) {
     return fmt::format("#EXT-X-DATERANGE:ID=\"{0}\",START-DATE=\"2027-01-04T19:00:{0}Z\",SCTE35-OUT=0x{1}\n",
                        second, util::to_hex(time_signal(0x22)));
   };
-  EXPECT_EQ(cues_in(range(20) + "#EXTINF:2,\nnext.ts\n" + range(30)), "break_start 22 at 30000 for 30000;");
+  EXPECT_EQ(cues_tagged(range(20) + "#EXTINF:2,\nnext.ts\n" + range(30)),
+            "break_start 22 at 30000 for 30000;");
 }
 
 TEST(hls_cues, a_date_range_is_placed_by_its_dates) {
@@ -137,12 +139,12 @@ TEST(hls_cues, a_date_range_is_placed_by_its_dates) {
     return fmt::format("#EXT-X-DATERANGE:ID=\"a\",{}=0x{}\n", attributes, util::to_hex(time_signal(type)));
   };
   const std::string start = R"(START-DATE="2027-01-04T19:00:06Z",SCTE35-OUT)";
-  EXPECT_EQ(cues_in(range(start, 0x22) + range("DURATION=12.5,SCTE35-IN", 0x23)),
+  EXPECT_EQ(cues_tagged(range(start, 0x22) + range("DURATION=12.5,SCTE35-IN", 0x23)),
             "break_start 22 at 6000 for 30000;break_end 22 at 18500 for 30000;");
-  EXPECT_EQ(cues_in(range(R"(END-DATE="2027-01-04T19:00:01Z",SCTE35-IN)", 0x23)),
+  EXPECT_EQ(cues_tagged(range(R"(END-DATE="2027-01-04T19:00:01Z",SCTE35-IN)", 0x23)),
             "break_end 22 at 1000 for 30000;");
-  EXPECT_EQ(cues_in(range(start, 0x10)), "");
-  EXPECT_EQ(cues_in(R"(#EXT-X-DATERANGE:ID="a",X-NOTE="SCTE35-")"), "date ranges");
+  EXPECT_EQ(cues_tagged(range(start, 0x10)), "");
+  EXPECT_EQ(cues_tagged(R"(#EXT-X-DATERANGE:ID="a",X-NOTE="SCTE35-")"), "date ranges");
 }
 
 }  // namespace

@@ -102,12 +102,12 @@ std::map<char, testing::hls_output>& encoded_streams() {
   return streams;
 }
 
-const testing::hls_output& stream(char name) {
+const testing::hls_output& ladder_stream(char name) {
   const auto found = encoded_streams().find(name);
   return found != encoded_streams().end() ? found->second : encoded_streams()[name] = encode_stream(name);
 }
 
-constexpr auto names = testing::segment_names;
+constexpr auto rung_names = testing::segment_names;
 
 struct ladder_encoder {
   std::string streams = "HMLES";
@@ -148,7 +148,7 @@ struct ladder_encoder {
   std::set<int> second_muted;
 
   [[nodiscard]] std::string segment(std::size_t track, int number) const {
-    const std::string& bytes = stream(streams[track]).segments.at(number);
+    const std::string& bytes = ladder_stream(streams[track]).segments.at(number);
     if ((track + 1 == streams.size() && muted.contains(number)) ||
         (track == 1 && second_muted.contains(number))) {
       return media::marked_as_filler(bytes, false, 1);
@@ -197,7 +197,7 @@ class Ladder : public ::testing::Test {
     const millis first_ms = from.started_ms + period_ms + from.stagger_ms * static_cast<millis>(track);
     media::hls_playlist playlist{.init_uri = fmt::format("init_{}.mp4", track)};
     upload_at(first_ms - (from.in_order ? 100 : 1) + from.other_lateness_ms(), [=](const publish_queue& at) {
-      return upload_init(at, "final", {from.folder + playlist.init_uri}, stream(name).init);
+      return upload_init(at, "final", {from.folder + playlist.init_uri}, ladder_stream(name).init);
     });
     for (int number = 0; (number + 1) * period_ms <= seconds * 1000; ++number) {
       playlist.segment_uris.push_back(from.file(track, number));
@@ -251,8 +251,9 @@ class Ladder : public ::testing::Test {
       for (const auto& [name, output] : encoded_streams()) {
         const auto& segments = output.segments;
         if (const auto found = std::ranges::find(segments, bytes); found != segments.end()) {
-          label += fmt::format("{}{}{}{}", label.empty() ? "" : " ", name, found - segments.begin(),
-                               rig.read(0, model::init_hash(sealed, id)) == stream(name).init ? "" : "!");
+          label +=
+              fmt::format("{}{}{}{}", label.empty() ? "" : " ", name, found - segments.begin(),
+                          rig.read(0, model::init_hash(sealed, id)) == ladder_stream(name).init ? "" : "!");
         }
       }
     }
@@ -261,7 +262,7 @@ class Ladder : public ::testing::Test {
   static std::vector<std::string> whole(std::string_view streams, int last) {
     std::vector<std::string> tracks;
     for (const char name : streams) {
-      tracks.push_back(names(name, 0, last));
+      tracks.push_back(rung_names(name, 0, last));
     }
     return tracks;
   }
@@ -304,7 +305,7 @@ TEST_F(Ladder, SoDoesARestartOfOneSegment) {
   encode({.streams = "LMHSE", .started_ms = 7000, .stagger_ms = 300, .ends = true}, 2);
   auto expected = whole("HMLES", 2);
   for (std::string& track : expected) {
-    track += " | " + names(track[0], 0, 0);
+    track += " | " + rung_names(track[0], 0, 0);
   }
   EXPECT_EQ(play(), expected);
 }
@@ -363,7 +364,7 @@ TEST_F(Ladder, ABacklogLosesNoTrack) {
 TEST_F(Ladder, ATrackThatKeepsComingTooLateIsNotWaitedFor) {
   main.lateness_ms = [](char name, int number) { return name == 'M' && number > 2 ? 1800 : 0; };
   encode(main, 20);
-  EXPECT_EQ(play().at(0), names('H', 0, 9));
+  EXPECT_EQ(play().at(0), rung_names('H', 0, 9));
   EXPECT_NEAR(sealed_ms(8), 18'040, 100);
 }
 
@@ -391,7 +392,7 @@ class LadderBetweenRegions : public Ladder {
 
 TEST_F(LadderBetweenRegions, ALostSegmentOfAnyTrackMakesNoVideoTwoSecondsLate) {
   encode({.streams = "HLE", .lateness_ms = losing(".......H...L..")}, 28);
-  ASSERT_EQ(play().at(2), names('E', 0, 13));
+  ASSERT_EQ(play().at(2), rung_names('E', 0, 13));
   for (const segment_number lost : {7, 11}) {
     EXPECT_LT(sealed_ms(lost) - sealed_ms(lost - 1), 2 * segment_period_ms) << lost;
   }
@@ -408,7 +409,7 @@ TEST_F(Ladder, AnInitThatStartsLateKeepsItsHashThroughAnUpgrade) {
     }
   });
   upload_at(7990, [](const publish_queue& at) {
-    return upload_init(at, "final", {"init_0.mp4"}, stream('B').init);
+    return upload_init(at, "final", {"init_0.mp4"}, ladder_stream('B').init);
   });
   EXPECT_EQ(play(), whole("B", 6));
   EXPECT_NEAR(sealed_ms(3), 8000, 200);
@@ -419,9 +420,9 @@ constexpr const char* described =
 
 TEST_F(Ladder, ATrackStandsInOnlyWithinItsCodec) {
   encode({.streams = "HZLQE", .lateness_ms = losing("..H.Z.E.Q.")}, 20);
-  EXPECT_THAT(play(),
-              ElementsAre("H0 H1 L2 " + names('H', 3, 9), "Z0 Z1 Z2 Z3 - " + names('Z', 5, 9),
-                          names('L', 0, 9), names('Q', 0, 7) + " - Q9", names('E', 0, 5) + " - E7 E8 E9"));
+  EXPECT_THAT(play(), ElementsAre("H0 H1 L2 " + rung_names('H', 3, 9),
+                                  "Z0 Z1 Z2 Z3 - " + rung_names('Z', 5, 9), rung_names('L', 0, 9),
+                                  rung_names('Q', 0, 7) + " - Q9", rung_names('E', 0, 5) + " - E7 E8 E9"));
 }
 
 TEST_F(Ladder, TheFirstTrackHasGapsWhileOnlyAnotherCodecComes) {
@@ -462,7 +463,7 @@ TEST_F(Ladder, ARestartInAnotherOrderSwapsNoCodecsOrRoles) {
   encode({.streams = "ZHQSE", .started_ms = 7000, .folder = "second/", .tags = tags}, 10);
   auto expected = whole("HZESQ", 2);
   for (std::string& track : expected) {
-    track += " | " + names(track[0], 0, 4);
+    track += " | " + rung_names(track[0], 0, 4);
   }
   EXPECT_EQ(play(), expected);
 }
@@ -494,7 +495,7 @@ TEST_F(Ladder, ACommentaryIsSilentUntilARestartedEncodersSoundComes) {
   encode({.streams = "Ha"}, 14);
   encode({.streams = "Mb", .started_ms = 20'000, .lateness_ms = losing("bbb.....")}, 16);
   // The picture does not wait for a track that it has not seen yet, so b3 is too late.
-  EXPECT_EQ(play().at(1), names('a', 0, 6) + " | - - - - " + names('b', 4, 7));
+  EXPECT_EQ(play().at(1), rung_names('a', 0, 6) + " | - - - - " + rung_names('b', 4, 7));
   for (segment_number number = 0; number < head().next(); ++number) {
     ASSERT_FALSE(model::is_gap(rig.seal(0, number), 1)) << number;
     const auto [start_ms, end_ms] = served_ms(number, 1);
@@ -509,14 +510,14 @@ TEST_F(Ladder, ALoneCommentaryThatIsLostIsSilentMeanwhile) {
                 return name == 'E' && number == 2 ? std::nullopt : std::optional<millis>(0);
               }},
          10);
-  EXPECT_THAT(play(), ElementsAre(names('H', 0, 4), "E0 E1 - E3 E4"));
+  EXPECT_THAT(play(), ElementsAre(rung_names('H', 0, 4), "E0 E1 - E3 E4"));
   EXPECT_NEAR(served_ms(2, 1).first, served_ms(1, 1).second, 1);
   EXPECT_NEAR(served_ms(2, 1).second, served_ms(3, 1).first, 100);
 }
 
 TEST_F(Ladder, APictureThatStartsLateKeepsItsSoundAndItsPlaceBesideIt) {
   encode({.streams = "EV", .stagger_ms = 1900}, 12);
-  EXPECT_EQ(play().at(1), names('E', 1, 5) + " -");
+  EXPECT_EQ(play().at(1), rung_names('E', 1, 5) + " -");
   for (segment_number number = 0; number < 5; ++number) {
     EXPECT_NEAR(served_ms(number, 0).first, 1900 + (2000 * number), 200);
     EXPECT_NEAR(rig.seal(0, number).time_ms() - began_ms, 1900 + (millis{2000} * number) - 10'350, 250);
@@ -530,7 +531,7 @@ TEST_F(Ladder, TheMasterPlaylistOutranksTheTimeOfArrival) {
 
 TEST_F(Ladder, SoundWaitsForAPictureWithLongSegments) {
   encode({.streams = "XE"}, 24);
-  EXPECT_THAT(play(), ElementsAre(names('X', 0, 3), names('E', 0, 11)));
+  EXPECT_THAT(play(), ElementsAre(rung_names('X', 0, 3), rung_names('E', 0, 11)));
   EXPECT_LE(rig.seal(0, 0).time_ms(), began_ms);
 }
 
@@ -564,8 +565,8 @@ TEST_F(Ladder, InOrderThatDiesBetweenItsTracksGivesWayToABackup) {
               }},
          6);
   encode({.streams = "MS", .started_ms = 900, .folder = "backup/", .in_order = true}, 16);
-  EXPECT_THAT(play(), ElementsAre("H0 H1 | " + names('M', 2, 7), "E0 E1 | " + names('S', 2, 7),
-                                  "| " + names('S', 2, 7)));
+  EXPECT_THAT(play(), ElementsAre("H0 H1 | " + rung_names('M', 2, 7), "E0 E1 | " + rung_names('S', 2, 7),
+                                  "| " + rung_names('S', 2, 7)));
   EXPECT_LT(sealed_ms(3), 6000 + 4500 + 500);
 }
 
@@ -582,7 +583,7 @@ TEST_P(HalfSent, GivesWayToTheBackupsWholeSegment) {
   encode({.started_ms = backup_ms, .folder = "backup/", .in_order = true}, 16);
   const std::vector<std::string> tracks = play();
   for (std::size_t id = 0; const char name : main.streams) {
-    EXPECT_EQ(tracks.at(id++), names(name, 0, 3) + " | " + names(name, 2, 7));
+    EXPECT_EQ(tracks.at(id++), rung_names(name, 0, 3) + " | " + rung_names(name, 2, 7));
   }
 }
 
@@ -713,7 +714,7 @@ TEST_F(FarTwins, TimeSpentOnALostOriginCountsAsWaitingForTheLiveEncoder) {
   other.lateness_ms = [](char, int number) { return number == 6 ? 1100 : 0; };
   other.retries = true;
   encode(other, 20);
-  ASSERT_EQ(play().at(0), names('H', 0, 5) + " | " + names('H', 6, 9));
+  ASSERT_EQ(play().at(0), rung_names('H', 0, 5) + " | " + rung_names('H', 6, 9));
   EXPECT_LT(sealed_ms(6) - 15'200, 3 * rig.layout.rtt_ms)
       << "its bytes take a round trip, and its first track one";
 }
@@ -737,7 +738,7 @@ TEST_F(FarTwins, AnOriginTakesALadderAfterAnElectionWithoutReadingEtcdFirst) {
   plan.emplace(13'000, [this] { rig.etcd(0).reachable = false; });
   plan.emplace(15'500, [this] { rig.etcd(0).reachable = true; });
   plan.emplace(15'501, [this] { EXPECT_FALSE(rig.feed(0).current()); });
-  ASSERT_EQ(play().at(0), names('H', 0, 9));
+  ASSERT_EQ(play().at(0), rung_names('H', 0, 9));
   EXPECT_LT(sealed_ms(6) - 15'500, 4 * rig.layout.rtt_ms)
       << "its bytes take a round trip, and its first track two";
 }
@@ -747,8 +748,8 @@ TEST_F(Twins, AreKnownByTimestampsThatCountFrom1970) {
   live.lateness_ms = [](char, int number) { return number == 4 ? std::nullopt : std::optional<millis>(0); };
   encode(live, 30);
   encode(twin("UR", 2700, ""), 16);
-  EXPECT_THAT(play(), ElementsAre(names('P', 0, 3) + " | U4 | " + names('P', 5, 14),
-                                  names('R', 0, 3) + " | R4 | " + names('R', 5, 14)));
+  EXPECT_THAT(play(), ElementsAre(rung_names('P', 0, 3) + " | U4 | " + rung_names('P', 5, 14),
+                                  rung_names('R', 0, 3) + " | R4 | " + rung_names('R', 5, 14)));
   EXPECT_EQ(encoder_status_of(head()).discontinuities, 0U);
 }
 
@@ -757,7 +758,7 @@ TEST_F(Twins, OfWhichOneLacksARenditionChangePlacesOnlyOnceTheOtherHasStopped) {
   live.lateness_ms = [](char, int number) { return number < 3 ? 0 : 1500; };
   encode(live, 16);
   encode(twin("LE", 100), 24);
-  EXPECT_EQ(play().at(0), names('H', 0, 7) + " | " + names('L', 8, 11));
+  EXPECT_EQ(play().at(0), rung_names('H', 0, 7) + " | " + rung_names('L', 8, 11));
 }
 
 TEST_F(Twins, AreNotEncodersOfTwoSourcesWithTheSameTimestamps) {
@@ -787,8 +788,9 @@ TEST_P(Twins, GoOnlyForwardWhenOneReturnsWithWhatTheLiveOneHasSkipped) {
 TEST_F(Twins, known_issue_one_goes_back_if_the_other_dies_just_after_it_has_skipped) {
   skip_and_return(8, 30'200);
   const std::string picture = play().at(0);
-  EXPECT_THAT(picture, ::testing::StartsWith(names('P', 0, 7)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(picture, names('P', 0, 7) + " | " + names('U', 15, 22)), "P7 | U8");
+  EXPECT_THAT(picture, ::testing::StartsWith(rung_names('P', 0, 7)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(picture, rung_names('P', 0, 7) + " | " + rung_names('U', 15, 22)),
+                          "P7 | U8");
 }
 
 /// As after a signal, or when its source hangs up. Even seeds stop the live one, and odd seeds its twin.
@@ -801,14 +803,14 @@ TEST_P(Twins, LoseNothingToTheShortLastSegmentOfEither) {
   encode(stopping, 14);
   encode(twin("LE", live_stops ? behind_ms : -50), 24);
   EXPECT_EQ(play_unbroken().at(0),
-            live_stops ? names('W', 0, 5) + " " + names('L', 6, 11) : names('L', 0, 11));
+            live_stops ? rung_names('W', 0, 5) + " " + rung_names('L', 6, 11) : rung_names('L', 0, 11));
 }
 
 TEST_P(Twins, GiveFillerOnlyWhereBothHaveIt) {
   std::mt19937 random(GetParam());
   const auto behind_ms = static_cast<millis>(50 + (random() % 5000));
   std::array both{twin("LE", 0), twin("LE", behind_ms)};
-  std::string expected = names('L', 0, 5);
+  std::string expected = rung_names('L', 0, 5);
   for (int number = 6; number < 24; ++number) {
     for (ladder_encoder& each : both) {
       if (random() % 3 == 0) {
@@ -820,7 +822,7 @@ TEST_P(Twins, GiveFillerOnlyWhereBothHaveIt) {
   }
   encode(both[0], 48);
   encode(both[1], 48);
-  ASSERT_THAT(play_unbroken(), ElementsAre(expected, names('E', 0, 23)));
+  ASSERT_THAT(play_unbroken(), ElementsAre(expected, rung_names('E', 0, 23)));
   for (int number = 6; number < 24; ++number) {
     EXPECT_LE(sealed_ms(number), (2000 * (number + 1)) + behind_ms + encoder::twin_wait_ms + 300) << number;
   }
@@ -845,7 +847,7 @@ TEST_F(Twins, DoNotKeepWaitingForACommentaryThatBothLackAndStillPreferAPicture) 
     std::ranges::copy(std::views::iota(6, 14), std::inserter(each.muted, each.muted.end()));
     encode(each, 28);
   }
-  EXPECT_EQ(play_unbroken().at(0), names('L', 0, 13));
+  EXPECT_EQ(play_unbroken().at(0), rung_names('L', 0, 13));
   for (int number = 7; number < 12; ++number) {
     EXPECT_LE(sealed_ms(number), (2000 * (number + 1)) + 100) << number;
   }
@@ -888,7 +890,8 @@ TEST_P(Twins, MoveLentSoundToThePlaceOfTheSilence) {
   encode(blind, 20);
   EXPECT_THAT(play_unbroken().at(0), ::testing::HasSubstr(" L6 "));
   const std::string lent = rig.read(0, model::base_hashes(rig.seal(0, 6), 1).at(0));
-  EXPECT_TRUE(media::find_box(lent, {"mdat"}) == media::find_box(stream('R').segments.at(6), {"mdat"}));
+  EXPECT_TRUE(media::find_box(lent, {"mdat"}) ==
+              media::find_box(ladder_stream('R').segments.at(6), {"mdat"}));
   const auto served = [this](segment_number number) {
     const model::seal sealed = rig.seal(0, number);
     const auto& moves = model::retimings(sealed, 1);
@@ -910,7 +913,7 @@ TEST_F(Twins, LendNoSoundOfAnotherLanguageFormatOrSource) {
     other.tags['F'] = other.tags['R'] = R"(#EXT-X-MEDIA:LANGUAGE="ENG")";
     encode(other, 20);
   }
-  EXPECT_EQ(play_unbroken().at(0), names('L', 0, 9));
+  EXPECT_EQ(play_unbroken().at(0), rung_names('L', 0, 9));
   EXPECT_EQ(rig.read(0, model::base_hashes(rig.seal(0, 6), 1).at(0)), live.segment(1, 6));
 }
 
@@ -922,7 +925,8 @@ TEST_F(Twins, GiveThePictureSoonIfTheOthersSoundNeverComes) {
   };
   encode(both[0], 20);
   encode(both[1], 14);
-  EXPECT_THAT(play_unbroken(), ElementsAre(names('L', 0, 9), names('E', 0, 5) + " - " + names('E', 7, 9)));
+  EXPECT_THAT(play_unbroken(),
+              ElementsAre(rung_names('L', 0, 9), rung_names('E', 0, 5) + " - " + rung_names('E', 7, 9)));
   EXPECT_LE(sealed_ms(6), 14'100 + encoder::twin_wait_ms + 300);
 }
 
@@ -944,7 +948,8 @@ TEST_F(Twins, GiveFillerIfTheOtherHasStoppedOrLacksATrack) {
   live.filler = {5, 10};
   encode(live, 28);
   encode(twin("LE", 100), 20);
-  EXPECT_EQ(play().at(0), names('H', 0, 4) + " - " + names('H', 6, 9) + " - " + names('H', 11, 13));
+  EXPECT_EQ(play().at(0),
+            rung_names('H', 0, 4) + " - " + rung_names('H', 6, 9) + " - " + rung_names('H', 11, 13));
   EXPECT_LE(sealed_ms(5), 12'000 + 2500);
   EXPECT_LE(sealed_ms(10), 22'000 + 3000);
 }
@@ -954,7 +959,7 @@ TEST_F(Twins, GiveAShortLastSegmentIfTheOtherBringsNoMore) {
   live.lateness_ms = [](char, int number) { return number == 6 ? -1600 : 0; };
   encode(live, 14);
   encode(twin("LE", 100), 12);
-  EXPECT_EQ(play().at(0), names('W', 0, 6));
+  EXPECT_EQ(play().at(0), rung_names('W', 0, 6));
 }
 
 TEST_F(Ladder, ABackupThatKeepsRestartingTakesNothingFromTheLiveEncoder) {
@@ -970,7 +975,7 @@ TEST_F(Ladder, ABackupThatKeepsRestartingTakesNothingFromTheLiveEncoder) {
 TEST_F(Ladder, ATakeoverWithLongSegmentsLosesAtMostTwoAndAHalfSeconds) {
   encode({.streams = "X", .folder = "main/"}, 24);
   encode({.streams = "Y", .started_ms = 5000, .folder = "backup/"}, 42);
-  EXPECT_THAT(play(), ElementsAre(names('X', 0, 3) + " | " + names('Y', 3, 6)));
+  EXPECT_THAT(play(), ElementsAre(rung_names('X', 0, 3) + " | " + rung_names('Y', 3, 6)));
 }
 
 TEST_F(Ladder, ATakeoverLosesNoMoreBecauseTheLiveEncodersLastSegmentWasLate) {
@@ -979,7 +984,7 @@ TEST_F(Ladder, ATakeoverLosesNoMoreBecauseTheLiveEncodersLastSegmentWasLate) {
           .lateness_ms = [](char, int number) { return number == 3 ? 3000 : 0; }},
          24);
   encode({.streams = "Y", .started_ms = 5000, .folder = "backup/"}, 42);
-  EXPECT_THAT(play(), ElementsAre(names('X', 0, 3) + " | " + names('Y', 3, 6)));
+  EXPECT_THAT(play(), ElementsAre(rung_names('X', 0, 3) + " | " + rung_names('Y', 3, 6)));
 }
 
 TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
@@ -990,7 +995,7 @@ TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
               }},
          20);
   encode({.streams = "H", .started_ms = 7000, .has_master = false}, 12);
-  EXPECT_THAT(play(), ElementsAre("H0 H1 H2 " + names('M', 3, 9), names('M', 0, 9)));
+  EXPECT_THAT(play(), ElementsAre("H0 H1 H2 " + rung_names('M', 3, 9), rung_names('M', 0, 9)));
   EXPECT_NEAR(sealed_ms(8), 18'010, 100);
 }
 
@@ -998,7 +1003,7 @@ TEST_F(Ladder, ARestartKeepsEachTracksIndex) {
   encode(main, 6);
   encode({.streams = "LHSE", .started_ms = 7000}, 10);
   const auto before_and_after = [](char before, char after) {
-    return names(before, 0, 2) + " | " + names(after, 0, 4);
+    return rung_names(before, 0, 2) + " | " + rung_names(after, 0, 4);
   };
   EXPECT_THAT(play(),
               ElementsAre(before_and_after('H', 'H'), before_and_after('M', 'L'), before_and_after('L', 'L'),
@@ -1011,14 +1016,14 @@ TEST_F(Ladder, ARestartWithTheVerySameBytesIsPlayed) {
   encode({.started_ms = 7000}, 10);
   auto expected = whole("HMLES", 2);
   for (std::string& track : expected) {
-    track += " | " + names(track[0], 0, 4);
+    track += " | " + rung_names(track[0], 0, 4);
   }
   EXPECT_EQ(play(), expected);
 }
 
 TEST_F(Ladder, SoundThatIsCutMoreOftenThanThePictureLosesNothing) {
   encode({.streams = "DE"}, 44);
-  EXPECT_THAT(play(), ElementsAre(names('D', 0, 19), names('E', 0, 21)));
+  EXPECT_THAT(play(), ElementsAre(rung_names('D', 0, 19), rung_names('E', 0, 21)));
 }
 
 TEST_F(Ladder, EachPictureHasItsOwnSoundThoughKeyFramesComeMoreOftenThanTheSoundIsCut) {
@@ -1043,7 +1048,7 @@ TEST_P(BackupLadder, StandsByAndTakesOverWhole) {
   encode({.started_ms = started_ms, .folder = "backup/", .has_master = has_master}, 24);
   auto expected = whole("HMLES", 4);
   for (std::string& track : expected) {
-    track += " | " + names(track[0], static_cast<int>((11'500 - started_ms) / 2000), 11);
+    track += " | " + rung_names(track[0], static_cast<int>((11'500 - started_ms) / 2000), 11);
   }
   EXPECT_EQ(play(), expected);
 }
@@ -1068,7 +1073,7 @@ TEST_F(Ladder, ASegmentThatCouldBeOfEitherCommentaryIsLeftOut) {
           .listed_until = 3,
           .lateness_ms = [](char name, int number) { return name == 'E' && number == 3 ? 9 : 0; }},
          8);
-  EXPECT_THAT(play(), ElementsAre(names('H', 0, 3), "E0 E1 E2 -", "S0 S1 S2 -"));
+  EXPECT_THAT(play(), ElementsAre(rung_names('H', 0, 3), "E0 E1 E2 -", "S0 S1 S2 -"));
 }
 
 TEST_F(Ladder, WithAnIdNeedsNoMasterPlaylistToTellItsTracksFromABackups) {
@@ -1101,7 +1106,7 @@ TEST_P(ShuffledLadder, FromOneManifestLosesNoTrack) {
     const millis due_ms = 2000 * millis{number + 1};
     std::string manifest = R"(<MPD type="dynamic"><Period>)";
     for (std::size_t track = 0; track < main.streams.size(); ++track) {
-      const testing::hls_output& made = stream(main.streams[track]);
+      const testing::hls_output& made = ladder_stream(main.streams[track]);
       if (number == 0) {
         upload_at(soon_after(0), [&made, track](const publish_queue& at) {
           return upload_init(at, "final", {fmt::format("init{}.m4s", track)}, made.init);

@@ -6,7 +6,7 @@
 namespace touchline::origin {
 namespace {
 
-std::string frame(std::uint64_t seq, std::string_view text) {
+std::string tracking_frame(std::uint64_t seq, std::string_view text) {
   return fmt::format(R"({{"seq":{},"time":{},"type":"tracking","text":"{}"}})", seq, seq * 100, text) + "\n";
 }
 
@@ -19,7 +19,7 @@ class simulated_feed {
     send(events_, now_ms, static_cast<std::uint64_t>(now_ms / 100), [this](const publish_queue& at) {
       std::string lines;
       for (std::uint64_t seq = events_.confirmed + 1; seq <= events_.sent; ++seq) {
-        lines += tracks ? frame(seq, name) : note(seq, static_cast<millis>(seq) * 100, name);
+        lines += tracks ? tracking_frame(seq, name) : note(seq, static_cast<millis>(seq) * 100, name);
       }
       return post_events(at, name, lines);
     });
@@ -222,7 +222,7 @@ TEST_P(ManyMatchesAtOnce, PackTheirTrackingOnlyOnceEveryOriginCanReadThat) {
   const auto stored_bytes = [this](std::uint64_t first) {
     std::string lines;
     for (std::uint64_t seq = first; seq < first + 50; ++seq) {
-      lines += frame(seq, "final");
+      lines += tracking_frame(seq, "final");
     }
     EXPECT_EQ(rig.post(0, lines).status, 200);
     rig.kill(1);

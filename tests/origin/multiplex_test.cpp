@@ -22,8 +22,8 @@ using testing::chunked_output;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-constexpr int planned = chunked_output::parts;
-constexpr millis part_ms = segment_period_ms / planned;
+constexpr int planned_parts = chunked_output::parts;
+constexpr millis multiplexed_part_ms = segment_period_ms / planned_parts;
 
 chunked_output encode_ladder(std::string_view pattern, std::string_view sizes, int second_sound_s = 60) {
   return testing::encode_multiplex(
@@ -35,7 +35,7 @@ chunked_output encode_ladder(std::string_view pattern, std::string_view sizes, i
 
 /// B has its rungs in the other order. S's second commentary stops after 7 s. O has one track. K is A with
 /// a key frame in each part, and J is K with other bytes.
-const chunked_output& stream(char name) {
+const chunked_output& chunked_stream(char name) {
   static const std::map<char, chunked_output> streams{
       {'A', encode_ladder("testsrc", "-s:v:1 64x36")},
       {'B', encode_ladder("testsrc2", "-s:v:0 64x36")},
@@ -80,9 +80,10 @@ class multiplex_rig : public three_origins {
   void play(millis for_ms) {
     for (const millis until_ms = wall_ms() + for_ms; wall_ms() < until_ms; world.run_for(20)) {
       for (live_encoder& each : encoders) {
-        const bool awaits_answer =
-            each.in_order && each.sent >= planned && !each.answers.contains((each.sent / planned) - 1);
-        if (!each.paused && !awaits_answer && wall_ms() >= each.started_ms + ((each.sent + 1) * part_ms)) {
+        const bool awaits_answer = each.in_order && each.sent >= planned_parts &&
+                                   !each.answers.contains((each.sent / planned_parts) - 1);
+        if (!each.paused && !awaits_answer &&
+            wall_ms() >= each.started_ms + ((each.sent + 1) * multiplexed_part_ms)) {
           send_chunk(each);
         }
       }
@@ -124,7 +125,7 @@ class multiplex_rig : public three_origins {
           number > 0 && each.source_discontinuities() != sealed(number - 1).source_discontinuities();
       const auto [name, index] = source_of(each, names);
       text += fmt::format("{}{}{}{}{}", number == 0 ? "" : " ", broken ? "| " : "", name, index,
-                          each.parts_size() == planned ? "" : fmt::format("/{}", each.parts_size()));
+                          each.parts_size() == planned_parts ? "" : fmt::format("/{}", each.parts_size()));
     }
     return text;
   }
@@ -132,8 +133,8 @@ class multiplex_rig : public three_origins {
   std::pair<char, int> source_of(const model::seal& each, std::string_view names) {
     const std::string base = read(0, each.base_hash());
     for (const char name : names) {
-      for (int index = 0; index < std::ssize(stream(name).chunks) / planned; ++index) {
-        if (stream(name).segment(index, each.parts_size()) == base) {
+      for (int index = 0; index < std::ssize(chunked_stream(name).chunks) / planned_parts; ++index) {
+        if (chunked_stream(name).segment(index, each.parts_size()) == base) {
           return {name, index};
         }
       }
@@ -159,8 +160,8 @@ class multiplex_rig : public three_origins {
 
  private:
   void send_chunk(live_encoder& from) {
-    const int index = from.sent / planned;
-    const int part = from.sent++ % planned;
+    const int index = from.sent / planned_parts;
+    const int part = from.sent++ % planned_parts;
     for (auto id = static_cast<node_id>(world.between(0, 2)); from.uploads.size() < copies;
          id = (id + 1) % 3) {
       if (machines.at(id).parts && std::ranges::count(from.uploads, id, &live_encoder::upload::origin) == 0) {
@@ -170,11 +171,11 @@ class multiplex_rig : public three_origins {
     }
     for (const live_encoder::upload& each : from.uploads) {
       each.sink->on_data(from.video.chunks.at(from.sent - 1));
-      if (part + 1 == planned) {
+      if (part + 1 == planned_parts) {
         each.sink->on_end();
       }
     }
-    from.uploads.resize(part + 1 == planned ? 0 : copies);
+    from.uploads.resize(part + 1 == planned_parts ? 0 : copies);
   }
 
   std::shared_ptr<http::body_sink> open_upload(live_encoder& from, node_id id, int index) {
@@ -184,7 +185,7 @@ class multiplex_rig : public three_origins {
         .in_order = from.in_order,
         .source_frame = from.joined_source_at ? std::to_string(*from.joined_source_at + index) : ""};
     return make_part_sink(
-        at(id), planned,
+        at(id), planned_parts,
         {[=, this](const arrived_parts& arrived) { return upload_part(at(id), match, label, arrived); },
          [=, this](std::string_view body, const arrived_parts& arrived) {
            return upload_segment(at(id), match, label, std::string(body), arrived);
@@ -198,29 +199,29 @@ TEST(Multiplex, EachPartOfAllTracksIsOneWriteAndIsSealedAsItComes) {
   for (const char name : {'A', 'O'}) {
     multiplex_rig rig;
     rig.copies = 1;  // a second origin tries each write too, and one of the two loses
-    rig.add_encoder(stream(name), "a/");
+    rig.add_encoder(chunked_stream(name), "a/");
     rig.play(6200);
     const std::size_t before = rig.stored.writes;
-    for (int parts = 1; parts < planned; ++parts) {
-      rig.play(part_ms);
+    for (int parts = 1; parts < planned_parts; ++parts) {
+      rig.play(multiplexed_part_ms);
       EXPECT_EQ(rig.head(2).open().parts_size(), parts);
     }
-    rig.play(part_ms);
-    EXPECT_EQ(rig.stored.writes - before, planned);
+    rig.play(multiplexed_part_ms);
+    EXPECT_EQ(rig.stored.writes - before, planned_parts);
     EXPECT_EQ(rig.describe({&name, 1}), testing::segment_names(name, 0, 3));
   }
 }
 
 TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
   multiplex_rig rig;
-  rig.add_encoder(stream('A'), "a/");
+  rig.add_encoder(chunked_stream('A'), "a/");
   rig.play(8200);
   rig.wipe(0);
   rig.encoders.clear();
   rig.start(0);
   ASSERT_TRUE(rig.becomes_healthy(0));
   const model::seal closed = rig.sealed(3);
-  const auto inits = media::split_init(stream('A').init);
+  const auto inits = media::split_init(chunked_stream('A').init);
   ASSERT_EQ(closed.tracks_size(), 4);
   for (track_id id = 0; id < 4; ++id) {
     EXPECT_TRUE(std::filesystem::exists(rig.file_of(0, inits.at(id).bytes)));
@@ -228,7 +229,7 @@ TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
     EXPECT_EQ(model::id_in_multiplex(closed, id), id + 1);
     EXPECT_THAT(model::base_hashes(closed, id), ElementsAre(closed.base_hash()));
     EXPECT_EQ(closed.tracks(id).media().duration_ms(),
-              media::read_segment(media::separate_track(stream('A').segment(3), id + 1),
+              media::read_segment(media::separate_track(chunked_stream('A').segment(3), id + 1),
                                   media::read_init(inits.at(id).bytes).value())
                   ->duration_ms);
   }
@@ -243,7 +244,7 @@ TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
 TEST(Multiplex, AStallInMidSegmentLosesNothing) {
   for (const auto& [in_order, stall_ms] : {std::pair(false, 3500), std::pair(true, 25'000)}) {
     multiplex_rig rig;
-    live_encoder& encoder = rig.add_encoder(stream('A'), "a/");
+    live_encoder& encoder = rig.add_encoder(chunked_stream('A'), "a/");
     encoder.in_order = in_order;
     rig.play(6900);
     encoder.paused = true;
@@ -256,7 +257,7 @@ TEST(Multiplex, AStallInMidSegmentLosesNothing) {
 
 TEST(Multiplex, ACutOffEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
   multiplex_rig rig;
-  live_encoder& encoder = rig.add_encoder(stream('A'), "a/");
+  live_encoder& encoder = rig.add_encoder(chunked_stream('A'), "a/");
   rig.play(6900);
   encoder.paused = true;
   encoder.uploads.clear();
@@ -274,10 +275,10 @@ TEST(Multiplex, ACutOffEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
 
 TEST(Multiplex, AStandbyTakesOverFromAnEncoderThatDiesInMidSegmentAndEachTrackKeepsItsIndex) {
   multiplex_rig rig;
-  live_encoder& live = rig.add_encoder(stream('A'), "a/");
+  live_encoder& live = rig.add_encoder(chunked_stream('A'), "a/");
   live.in_order = true;
   rig.play(300);
-  const live_encoder& standby = rig.add_encoder(stream('B'), "b/");
+  const live_encoder& standby = rig.add_encoder(chunked_stream('B'), "b/");
   rig.play(7000);
   live.paused = true;
   rig.play(9500);
@@ -298,7 +299,7 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
     twin->started_ms = live->started_ms + 4000 + behind_ms;
   }
   live_encoder& add(char name, const std::string& folder, int joined_at) {
-    live_encoder& added = rig.add_encoder(stream(name), folder);
+    live_encoder& added = rig.add_encoder(chunked_stream(name), folder);
     added.in_order = true;
     added.joined_source_at = joined_at;
     streams.emplace_back(name, joined_at);
@@ -317,11 +318,12 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
   }
   /// At most one has filler in any segment, and each stalls and then sends its backlog.
   void stall_and_fill_at_random(char twins_stream);
-  static millis behind_ms() { return std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned); }
-  static int struck_part() { return 35 + (GetParam() % planned); }
+  static millis behind_ms() { return std::array{0, 150, -150, 900, 5000}.at(GetParam() / planned_parts); }
+  static int struck_part() { return 35 + (GetParam() % planned_parts); }
   /// The encoder has filler for this part of the source.
   static void fill(live_encoder& encoder, int part, bool in_picture = true) {
-    std::string& chunk = encoder.video.chunks.at(part - (encoder.joined_source_at.value_or(0) * planned));
+    std::string& chunk =
+        encoder.video.chunks.at(part - (encoder.joined_source_at.value_or(0) * planned_parts));
     chunk = media::marked_as_filler(chunk, in_picture, in_picture ? 0 : 1);
   }
   /// The source's parts that viewers get, in order. Each encoder must begin with a key frame.
@@ -332,7 +334,7 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
       EXPECT_EQ(sealed.source_discontinuities(), sealed.bridged_discontinuities());
       const std::string base = rig.read(0, sealed.base_hash());
       EXPECT_TRUE(media::read_fragments(base).tracks.at(0).starts_with_key_frame);
-      for (const std::string_view part : media::split_parts(base, planned)) {
+      for (const std::string_view part : media::split_parts(base, planned_parts)) {
         numbers.push_back(number_of(part));
       }
     }
@@ -340,9 +342,9 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
   }
   int number_of(std::string_view part) {
     for (const auto& [name, joined_at] : streams) {
-      const std::vector<std::string>& chunks = stream(name).chunks;
+      const std::vector<std::string>& chunks = chunked_stream(name).chunks;
       if (const auto found = std::ranges::find(chunks, part); found != chunks.end()) {
-        return static_cast<int>(found - chunks.begin()) + (joined_at * planned);
+        return static_cast<int>(found - chunks.begin()) + (joined_at * planned_parts);
       }
     }
     return -1;
@@ -358,7 +360,7 @@ class TwinsInParts : public ::testing::TestWithParam<int> {
     for (segment_number number = 0; number < rig.head().next(); ++number) {
       total_ms += rig.sealed(number).duration_ms();
     }
-    return total_ms + (rig.head().has_open() ? rig.head().open().parts_size() * part_ms : 0);
+    return total_ms + (rig.head().has_open() ? rig.head().open().parts_size() * multiplexed_part_ms : 0);
   }
 
   multiplex_rig rig;
@@ -378,11 +380,11 @@ TEST_P(TwinsInParts, LoseNoFrameAndLittleTimeWhereverTheLiveOneStops) {
   }
   rig.play(200);
   EXPECT_EQ(shown(), all_before(60));
-  EXPECT_LE(worst_ms, std::max<millis>(behind_ms(), 0) + (3 * part_ms));
+  EXPECT_LE(worst_ms, std::max<millis>(behind_ms(), 0) + (3 * multiplexed_part_ms));
   EXPECT_TRUE(rig.head().has_open());
 }
 
-INSTANTIATE_TEST_SUITE_P(, TwinsInParts, ::testing::Range(0, 5 * planned));
+INSTANTIATE_TEST_SUITE_P(, TwinsInParts, ::testing::Range(0, 5 * planned_parts));
 
 TEST_F(TwinsInParts, RepeatNothingWhenTheOneThatStoppedSendsItsBacklog) {
   start('K', 0);
@@ -422,7 +424,8 @@ TEST_P(TwinsInParts, LoseNothingWhenTheLiveOneEndsInTheMiddleOfAPart) {
   play_until_live_has_sent(struck_part());
   live->paused = true;
   const chunked_output cut_off = encode_ladder(
-      "testsrc", fmt::format("-s:v:1 64x36 -t {}ms", (struck_part() * part_ms) + (part_ms / 2)));
+      "testsrc",
+      fmt::format("-s:v:1 64x36 -t {}ms", (struck_part() * multiplexed_part_ms) + (multiplexed_part_ms / 2)));
   rig.end_with(*live, cut_off.chunks.at(struck_part()));
   play_until_twin_has_sent(62);
   EXPECT_EQ(shown(), all_before(70));
@@ -540,7 +543,7 @@ void TwinsInParts::stall_and_fill_at_random(char twins_stream) {
   twin->started_ms += static_cast<millis>(50 + (random() % 1000));
   for (int segment = 6; segment < 22; ++segment) {
     if (const auto dice = random() % 4; dice < 2) {
-      fill(dice == 0 ? *live : *twin, (segment * planned) + static_cast<int>(random() % planned));
+      fill(dice == 0 ? *live : *twin, (segment * planned_parts) + static_cast<int>(random() % planned_parts));
     }
   }
   for (rig.play(10'000); twin->sent < 105; rig.play(static_cast<millis>(500 + (random() % 3000)))) {
@@ -555,7 +558,7 @@ void TwinsInParts::stall_and_fill_at_random(char twins_stream) {
   for (int first = 0, number = 0; first < std::ssize(numbers); first += rig.sealed(number++).parts_size()) {
     // One that has been replaced in mid-segment cannot come back within that segment.
     const bool both_failed =
-        first % planned != 0 && media::has_filler(rig.read(0, rig.sealed(number).base_hash()));
+        first % planned_parts != 0 && media::has_filler(rig.read(0, rig.sealed(number).base_hash()));
     for (int part = first; part < first + rig.sealed(number).parts_size(); ++part) {
       EXPECT_TRUE(numbers.at(part) == part || (both_failed && numbers.at(part) == -1)) << part;
     }
@@ -582,7 +585,7 @@ TEST_F(TwinsInParts, RepeatNothingAfterTheirSourceWasSilentForLong) {
 
 TEST(Multiplex, DatesRunEvenlyWhenOwnTimesStep) {
   multiplex_rig rig;
-  rig.add_encoder(stream('A'), "a/");
+  rig.add_encoder(chunked_stream('A'), "a/");
   rig.play(6200);
   rig.ask(0, correct_delay(rig.at(0), rig.match, 1500));
   rig.play(6000);
@@ -597,7 +600,7 @@ TEST(Multiplex, DatesRunEvenlyWhenOwnTimesStep) {
 
 TEST(Multiplex, ACommentaryThatStopsLeavesAGapAndThenBorrowsAnother) {
   multiplex_rig rig;
-  rig.add_encoder(stream('S'), "a/");
+  rig.add_encoder(chunked_stream('S'), "a/");
   rig.play(10'200);
   EXPECT_FALSE(model::is_gap(rig.sealed(3), 3, 1));
   EXPECT_TRUE(model::is_gap(rig.sealed(3), 3, 5));
@@ -608,7 +611,7 @@ TEST(Multiplex, ACommentaryThatStopsLeavesAGapAndThenBorrowsAnother) {
 TEST(Multiplex, APartThatCannotTakeBandsInAnyRenditionIsNeverSealed) {
   chunked_output video = testing::encode_multiplex(fmt::format(
       "{} -map 0 -map 0 {}", pixels::moving_picture(10, 8, "320x180"), pixels::base_arguments(180)));
-  std::string& spoilt = video.chunks.at((3 * planned) + 2);
+  std::string& spoilt = video.chunks.at((3 * planned_parts) + 2);
   const std::string_view sample = media::samples_of(spoilt, 2).at(1);
   spoilt.replace(sample.data() - spoilt.data() + 20, 100, 100, '\xff');
 
@@ -651,9 +654,9 @@ TEST_P(StruckMultiplex, NothingShownIsReplacedOrRepeatedOrDatedLate) {
   if (GetParam() % 2 == 0) {
     rig.drop_commit_notices();
   }
-  rig.add_encoder(stream('A'), "a/");
+  rig.add_encoder(chunked_stream('A'), "a/");
   rig.play(rig.world.between(200, 3000));
-  rig.add_encoder(stream('B'), "b/");
+  rig.add_encoder(chunked_stream('B'), "b/");
   strike_at_random(rig, stalls);
 
   ASSERT_GT(rig.head().next(), 10U);
@@ -674,11 +677,11 @@ TEST_P(StruckMultiplex, NothingShownIsReplacedOrRepeatedOrDatedLate) {
     const bool marked =
         number > 0 && closed.source_discontinuities() != rig.sealed(number - 1).source_discontinuities();
     EXPECT_TRUE(marked || number == 0 || std::pair(name, index) == carries_on) << rig.describe("AB");
-    carries_on = {closed.parts_size() == planned ? name : '?', index + 1};
+    carries_on = {closed.parts_size() == planned_parts ? name : '?', index + 1};
   }
   if (!stalls) {
     EXPECT_EQ(rig.describe("AB").find_first_of("|B"), std::string::npos) << rig.describe("AB");
-    EXPECT_GE(rig.head().next(), rig.encoders[0].sent / planned);
+    EXPECT_GE(rig.head().next(), rig.encoders[0].sent / planned_parts);
   }
 }
 

@@ -15,10 +15,10 @@ namespace {
 using testing::chunked_output;
 
 constexpr int parts = chunked_output::parts;
-constexpr millis part_ms = segment_period_ms / parts;
+constexpr millis packaged_part_ms = segment_period_ms / parts;
 
 /// H and L are pictures, and K has a key frame in every part. E and S are sound. All have one timescale.
-const chunked_output& stream(char name) {
+const chunked_output& packaged_stream(char name) {
   static const auto picture = [](std::string_view more) {
     return testing::encode_multiplex(fmt::format(
         "-f lavfi -i testsrc=size=128x72:rate=10:d=30 -c:v libx264 -preset ultrafast -pix_fmt yuv420p "
@@ -40,14 +40,14 @@ class Packager : public ::testing::TestWithParam<unsigned> {
  protected:
   void init_at(millis at_ms, char name) {
     plan.emplace(at_ms, [=](const publish_queue& at) {
-      return upload_init(at, "final", {fmt::format("{}_init.mp4", name)}, stream(name).init);
+      return upload_init(at, "final", {fmt::format("{}_init.mp4", name)}, packaged_stream(name).init);
     });
   }
   void file_at(millis at_ms, const std::string& path, const std::string& bytes) {
     plan.emplace(at_ms, [=](const publish_queue& at) { return upload_segment(at, "final", {path}, bytes); });
   }
   void segment_at(millis at_ms, char name, int number, int part_count = parts) {
-    const std::string bytes = stream(name).segment(number, part_count);
+    const std::string bytes = packaged_stream(name).segment(number, part_count);
     labels[util::sha256(bytes)] = fmt::format("{}{}", name, number);
     file_at(at_ms, fmt::format("{}_{}.m4s", name, number), bytes);
   }
@@ -56,9 +56,9 @@ class Packager : public ::testing::TestWithParam<unsigned> {
     for (const char name : names) {
       init_at(started_ms + static_cast<millis>(names.find(name)), name);
       for (int sent = 0; sent < part_count; ++sent) {
-        const millis due_ms = started_ms + ((sent + 1) * part_ms);
+        const millis due_ms = started_ms + ((sent + 1) * packaged_part_ms);
         file_at(due_ms + jitter_ms(), fmt::format("{}_{}.m4s.{}", name, sent / parts, sent % parts),
-                stream(name).chunks.at(sent));
+                packaged_stream(name).chunks.at(sent));
         if ((sent + 1) % parts == 0 || sent + 1 == part_count) {
           segment_at(due_ms + jitter_ms(), name, sent / parts, (sent % parts) + 1);
         }
@@ -83,7 +83,7 @@ class Packager : public ::testing::TestWithParam<unsigned> {
       const auto found = labels.find(hash);
       text += found == labels.end() ? " ?" : " " + found->second;
       if (found != labels.end() &&
-          rig.read(0, model::init_hash(sealed, id)) != stream(found->second[0]).init) {
+          rig.read(0, model::init_hash(sealed, id)) != packaged_stream(found->second[0]).init) {
         text += '!';
       }
     }

@@ -10,7 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 
-std::string picture(segment_number number) {
+std::string picture_of(segment_number number) {
   return fmt::format("picture {}", number);
 }
 
@@ -28,7 +28,7 @@ millis play(three_origins& rig, segment_number segments) {
     const millis time_ms = kickoff_ms + number * segment_period_ms;
     rig.world.run_for(time_ms - rig.wall_ms());
     EXPECT_EQ(rig.post(number % 3, notes(number * 20 + 1, number * 20 + 20, time_ms)).status, 200);
-    EXPECT_EQ(rig.put(number % 2, number, time_ms, picture(number)).status, 201);
+    EXPECT_EQ(rig.put(number % 2, number, time_ms, picture_of(number)).status, 201);
   }
   return kickoff_ms;
 }
@@ -51,16 +51,16 @@ TEST(Durability, OneOriginAloneConfirmsNoSegment) {
 TEST(Durability, ADiskThatRefusesCountsForNothingAndIsHealedLater) {
   three_origins rig;
   break_disk(rig, 0);
-  EXPECT_EQ(rig.put(0, 0, 1000, picture(0)).status, 201);
-  EXPECT_TRUE(fs::exists(rig.file_of(1, picture(0))) && fs::exists(rig.file_of(2, picture(0))));
+  EXPECT_EQ(rig.put(0, 0, 1000, picture_of(0)).status, 201);
+  EXPECT_TRUE(fs::exists(rig.file_of(1, picture_of(0))) && fs::exists(rig.file_of(2, picture_of(0))));
   break_disk(rig, 1);
-  const publish_result refused = rig.put(0, 1, 2000, picture(1));
+  const publish_result refused = rig.put(0, 1, 2000, picture_of(1));
   EXPECT_EQ(refused.status, 503);
   EXPECT_THAT(refused.text, HasSubstr("origin1: Not a directory"));
 
   fs::remove(rig.folder(0));
   rig.world.run_for(3000);
-  EXPECT_TRUE(fs::exists(rig.file_of(0, picture(0))));
+  EXPECT_TRUE(fs::exists(rig.file_of(0, picture_of(0))));
 }
 
 TEST(Durability, EveryOriginCanBeWipedInTurn) {
@@ -73,7 +73,7 @@ TEST(Durability, EveryOriginCanBeWipedInTurn) {
     ASSERT_TRUE(rig.becomes_healthy(id));
   }
   for (segment_number number = 0; number < 20; ++number) {
-    EXPECT_EQ(util::read_file(rig.file_of(2, picture(number))), picture(number));
+    EXPECT_EQ(util::read_file(rig.file_of(2, picture_of(number))), picture_of(number));
     EXPECT_EQ(rig.seal(2, number).feed_seq(), (number + 1) * 20);
   }
 }
@@ -95,11 +95,11 @@ TEST(Durability, ADamagedFileIsNeverServedAndIsReplaced) {
   three_origins rig;
   play(rig, 2);
   rig.kill(1);
-  util::write_file(rig.file_of(1, picture(0)), "rot");
+  util::write_file(rig.file_of(1, picture_of(0)), "rot");
   rig.start(1);
-  EXPECT_EQ(rig.read(1, util::sha256(picture(0))), picture(0));
+  EXPECT_EQ(rig.read(1, util::sha256(picture_of(0))), picture_of(0));
   ASSERT_TRUE(rig.becomes_healthy(1));
-  EXPECT_EQ(util::read_file(rig.file_of(1, picture(0))), picture(0));
+  EXPECT_EQ(util::read_file(rig.file_of(1, picture_of(0))), picture_of(0));
 }
 
 TEST(Currency, OutlastsAnElectionButNotAnOutage) {
@@ -192,9 +192,9 @@ TEST(Retention, BoundsWhatIsKeptAndStillTellsARepeatFromAConflict) {
 
   rig.wipe(2);
   rig.start(2);
-  EXPECT_EQ(rig.put(2, 0, kickoff_ms, picture(0)).status, 200);
-  EXPECT_EQ(rig.put(2, 0, kickoff_ms + 1, picture(0)).status, 409);
-  EXPECT_EQ(rig.put(2, 64, kickoff_ms + 64 * segment_period_ms, picture(64)).status, 200);
+  EXPECT_EQ(rig.put(2, 0, kickoff_ms, picture_of(0)).status, 200);
+  EXPECT_EQ(rig.put(2, 0, kickoff_ms + 1, picture_of(0)).status, 409);
+  EXPECT_EQ(rig.put(2, 64, kickoff_ms + 64 * segment_period_ms, picture_of(64)).status, 200);
   EXPECT_EQ(rig.put(2, 64, kickoff_ms + 64 * segment_period_ms, "other").expected, 600U);
   EXPECT_EQ(rig.post(2, notes(1021, 1040, kickoff_ms + 51 * segment_period_ms)).status, 200);
   EXPECT_EQ(rig.post(2, note(1, kickoff_ms, "other")).expected, 12'001U);
@@ -213,7 +213,7 @@ TEST(Retention, AnEndedMatchKeepsNoSegmentAfterAnHour) {
   rig.world.run_for(retire_after_ms);
   EXPECT_EQ(rig.stored.keys.size(), 3U);  // two heads and a page of fingerprints
   EXPECT_EQ(files_at(rig, 1), 0);
-  EXPECT_EQ(rig.put(1, 0, kickoff_ms, picture(0)).status, 200);
+  EXPECT_EQ(rig.put(1, 0, kickoff_ms, picture_of(0)).status, 200);
   EXPECT_EQ(rig.post(1, note(1401, 0)).status, 409);
   rig.wipe(1);
   rig.start(1);

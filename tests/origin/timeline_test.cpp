@@ -29,7 +29,7 @@ constexpr const char* picture = "-f lavfi -i testsrc=size=64x36:rate=25:d=30,noi
 constexpr const char* sound = "-f lavfi -i anoisesrc=r=48000:d=30:seed=1";
 constexpr const char* codecs = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -aac_coder fast";
 constexpr double half_a_frame_ms = 512 / 48.0;
-constexpr int planned = testing::chunked_output::parts;
+constexpr int parts_planned = testing::chunked_output::parts;
 
 hls_output encode(const std::string& inputs) {
   return testing::encode_hls(inputs + " " + codecs);
@@ -43,7 +43,7 @@ const std::vector<hls_output>& files_of(layout kind) {
     const auto chunked = testing::encode_multiplex(
         fmt::format("{} {} -map 0 -map 0 -map 1 -s:v:1 32x18 {} -use_editlist 0", picture, sound, codecs));
     hls_output whole{chunked.init};
-    while (whole.segments.size() < chunked.chunks.size() / planned) {
+    while (whole.segments.size() < chunked.chunks.size() / parts_planned) {
       whole.segments.push_back(chunked.segment(whole.segments.size()));
     }
     return whole;
@@ -108,7 +108,7 @@ class Timeline : public ::testing::Test {
   }
 
   /// A new encoder, in real time. Of a multiplex's last segment it sends only `last_parts`.
-  void upload(layout kind, int first, int last, int last_parts = planned) {
+  void upload(layout kind, int first, int last, int last_parts = parts_planned) {
     const std::vector<hls_output>& files = files_of(kind);
     const std::string folder = fmt::format("{}/", ++encoders);
     std::string master;
@@ -126,7 +126,7 @@ class Timeline : public ::testing::Test {
             .path = folder + name, .init_name = fmt::format("{}.mp4", track), .in_order = true};
         remember(files[track], index);
         if (kind == layout::multiplex) {
-          stream(label, files[track], index, index == last ? last_parts : planned);
+          stream(label, files[track], index, index == last ? last_parts : parts_planned);
           continue;
         }
         if (is_lost(track, index)) {
@@ -144,20 +144,20 @@ class Timeline : public ::testing::Test {
 
   void stream(const segment_label& label, const hls_output& file, int index, int parts) {
     const auto sink = make_part_sink(
-        rig.at(0), planned,
+        rig.at(0), parts_planned,
         {[=, this](const arrived_parts& arrived) { return upload_part(rig.at(0), "final", label, arrived); },
          [=, this](std::string_view body, const arrived_parts& arrived) {
            return upload_segment(rig.at(0), "final", label, std::string(body), arrived);
          }},
         {.began_ms = rig.world[0].now_ms()}, [](const publish_result&) {});
-    const std::vector<std::string_view> all = media::split_parts(file.segments.at(index), planned);
+    const std::vector<std::string_view> all = media::split_parts(file.segments.at(index), parts_planned);
     for (const std::string_view part : all | std::views::take(parts)) {
       remember({file.init, {std::string(part)}}, 0);
       sink->on_data(part);
       if (part.data() == all.back().data()) {
         sink->on_end();
       }
-      rig.world.run_for(2000 / planned);
+      rig.world.run_for(2000 / parts_planned);
       if (head().has_open()) {
         opened.try_emplace(next(), head().open());
       }
@@ -276,7 +276,7 @@ TEST_P(Restarts, LeaveEveryTrackUnbrokenAndInStep) {
   for (std::uint32_t start = 0; start <= restarts; ++start) {
     const auto first = static_cast<int>(random() % 10);
     const auto last = first + 2 + static_cast<int>(random() % 2);
-    upload(kind, first, last, 1 + static_cast<int>(random() % planned));
+    upload(kind, first, last, 1 + static_cast<int>(random() % parts_planned));
   }
   ASSERT_EQ(sealed(0).tracks_size(), kind == layout::one_file ? 0 : 3);
   EXPECT_EQ(opened.empty(), kind != layout::multiplex);

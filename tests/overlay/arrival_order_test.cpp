@@ -13,7 +13,7 @@ using ::testing::HasSubstr;
 using util::json;
 
 constexpr millis kick_off_ms = 1799100000000;
-constexpr millis minute_ms = 60'000;
+constexpr millis one_minute_ms = 60'000;
 
 struct report {
   millis minute;
@@ -30,10 +30,11 @@ json on_air(const std::vector<report>& feed, millis minute) {
       match_with(R"({"languages":["en"],"stats":["figure:xg"],"sponsors":["a"]})");
   folded_match match;
   for (const report& each : feed) {
-    match.add(kick_off_ms + (each.minute * minute_ms), each.members);
+    match.add(kick_off_ms + (each.minute * one_minute_ms), each.members);
     match.folded = match_tracker::restore(match.folded.snapshot()).value();
   }
-  json shown = json::parse(descriptors(info, match.seal_at(kick_off_ms + (minute * minute_ms), {})).of({}));
+  json shown =
+      json::parse(descriptors(info, match.seal_at(kick_off_ms + (minute * one_minute_ms), {})).of({}));
   for (const char* key : {"events", "substitutions", "kicks", "banner", "feed_seq", "period_seq"}) {
     shown.erase(key);
   }

@@ -21,7 +21,7 @@ std::string period(std::string_view name) {
   return fmt::format(R"("type":"period","period":"{}")", name);
 }
 
-std::string retraction(std::uint64_t seq) {
+std::string retraction_of(std::uint64_t seq) {
   return fmt::format(R"("type":"retract","ref":{})", seq);
 }
 
@@ -62,7 +62,7 @@ TEST(match_day, kicks_count_apart_from_the_score_and_can_be_retracted) {
   kick("away", false);
   EXPECT_EQ(shown(match)["shootout"].dump(), R"({"home":0,"away":0})");
   kick("home", true);
-  match.add(1, retraction(kick("away", true)));
+  match.add(1, retraction_of(kick("away", true)));
   match.folded = match_tracker::restore(match.folded.snapshot()).value();
   kick("home", true);
   const json descriptor = shown(match);
@@ -79,7 +79,7 @@ TEST(match_day, substitutions_are_listed_apart_from_goals_and_cards) {
   EXPECT_EQ(shown(match)["substitutions"].dump(),
             R"([{"seq":1,"time":5,"type":"substitution","team":"home","off":"h9","off_name":"Ana",)"
             R"("on":"h14","on_name":"Bea","text":"Cambio"}])");
-  match.add(6, retraction(1));
+  match.add(6, retraction_of(1));
   EXPECT_FALSE(shown(match).contains("substitutions"));
 }
 
@@ -91,7 +91,7 @@ TEST(match_day, a_second_yellow_card_stands_only_while_the_first_does) {
   EXPECT_EQ(shown(match)["events"][1]["text"], "Tarjeta amarilla");
   EXPECT_EQ(shown(match)["events"][2]["text"], "Segunda amarilla");
   EXPECT_EQ(shown(match)["events"][2]["second_yellow"], true);
-  match.add(4, retraction(1));
+  match.add(4, retraction_of(1));
   EXPECT_FALSE(shown(match)["events"][2].contains("second_yellow"));
 }
 

@@ -7,7 +7,7 @@
 namespace touchline::testing {
 namespace {
 
-constexpr match_id match = 1;
+constexpr match_id growing_match = 1;
 constexpr std::uint32_t machines = 5;
 
 struct traffic {
@@ -24,7 +24,7 @@ class audience {
   void join_everywhere() {
     for (shard_id shard = 0; shard < shard_count(); shard += shard_count() / cluster_.edges().size()) {
       join({.session = {shard, 0, cluster_.world.random()},
-            .match = match,
+            .match = growing_match,
             .member = cluster_.world.random()});
     }
   }
@@ -51,7 +51,7 @@ class audience {
     }
     sessions::edge_sessions& edge = *cluster_[replica(joining, 0)].edge;
     edge.attach(sessions_.emplace_back(joining), true);
-    edge.admit({.match = match,
+    edge.admit({.match = growing_match,
                 .member = joining.member,
                 .session = joining.session,
                 .max_sessions = 5,
@@ -122,7 +122,7 @@ double bytes_beside_idle_matches(match_id idle) {
     }
     cluster.world.run_for(100);
   };
-  for (match_id other = match + 1; other <= match + idle; ++other) {
+  for (match_id other = growing_match + 1; other <= growing_match + idle; ++other) {
     watch(other, 0);
   }
   cluster.world.run_for(30'000);
@@ -133,7 +133,7 @@ double bytes_beside_idle_matches(match_id idle) {
     return true;
   };
   for (segment_number number = 0; number < 100; ++number) {
-    watch(match, number);
+    watch(growing_match, number);
   }
   cluster.world.filter = nullptr;
   return bytes / 10;
@@ -151,8 +151,8 @@ TEST(Growth, ABillOfManyShardsIsWrittenWithinItsTime) {
     cluster[edge].media.latency_ms = 400;
   }
   bool written = false;
-  const auto writer =
-      cluster[cluster.origins()[0]].origin->write_bill(match, 1, [&](const auto&) { written = true; });
+  const auto writer = cluster[cluster.origins()[0]].origin->write_bill(growing_match, 1,
+                                                                       [&](const auto&) { written = true; });
   EXPECT_LT(cluster.world.run_until([&] { return written; }, 15'000), 15'000);
 }
 

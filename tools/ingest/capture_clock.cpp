@@ -17,7 +17,7 @@ constexpr millis max_drift_ms = 1;
 constexpr millis min_gap_ms = 250;
 /// For how long the offset must hold after a step, before that is taken for a gap.
 constexpr std::size_t windows_after_gap = 4;
-constexpr millis max_backlog_ms = 10'000;
+constexpr millis max_drain_ms = 10'000;
 /// For how long the least offset must hold after a splice. A backlog would lower it sooner.
 constexpr millis trial_ms = 8000;
 
@@ -87,7 +87,7 @@ bool capture_clock::is_steady(std::size_t windows) const {
 }
 
 millis capture_clock::arrival_ms(millis media_ms) const {
-  return media_ms + std::prev(offsets_ms_.upper_bound(media_ms))->second - (draining_ ? max_backlog_ms : 0);
+  return media_ms + std::prev(offsets_ms_.upper_bound(media_ms))->second - (draining_ ? max_drain_ms : 0);
 }
 
 }  // namespace touchline::ingest

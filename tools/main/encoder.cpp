@@ -10,7 +10,7 @@
 namespace touchline::cli {
 namespace {
 
-constexpr const char* examples = R"(Examples:
+constexpr const char* encoder_examples = R"(Examples:
   touchline encoder --cluster run --match derby --name backup
   touchline encoder --origin https://proxy.example --match derby --with-token
 
@@ -32,17 +32,17 @@ int run(const encoder_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_encoder(CLI::App& app) {
   auto options = std::make_shared<encoder_options>();
   options->to.declare(app);
   app.add_option("--name", options->name, "What the logs call the encoder")->capture_default_str();
   app.add_flag("--with-token", options->with_token,
                "Put the publisher's token in the URL, for an encoder that can send no header");
-  app.footer(examples);
+  app.footer(encoder_examples);
   return [options] { return run(*options); };
 }
 
-const command encoder_command("encoder", encoder_summary, declare);
+const command encoder_command("encoder", encoder_summary, declare_encoder);
 
 }  // namespace
 }  // namespace touchline::cli

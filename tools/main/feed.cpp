@@ -20,7 +20,7 @@
 namespace touchline::cli {
 namespace {
 
-constexpr const char* examples = R"(Examples:
+constexpr const char* feed_examples = R"(Examples:
   touchline feed --cluster run --match derby                  a generated match with stand-in bytes
   touchline feed --cluster run --match derby --pitch          the same, with real video of the pitch
   touchline feed --cluster run --match cup --video out/ --events cup.jsonl --catalogue cup.json
@@ -223,19 +223,19 @@ void declare_timing(CLI::App& app, feed_options& options) {
   app.add_flag("--keep-open", options.keep_open, "Do not end the match afterwards");
 }
 
-action declare(CLI::App& app) {
+action declare_feed(CLI::App& app) {
   auto options = std::make_shared<feed_options>();
   declare_destination(app, *options);
   declare_content(app, *options);
   declare_timing(app, *options);
-  app.footer(examples);
+  app.footer(feed_examples);
   return [options] {
     options->generated.max_segment_bytes = options->generated.min_segment_bytes;
     return run(*options);
   };
 }
 
-const command feed_command("feed", feed_summary, declare);
+const command feed_command("feed", feed_summary, declare_feed);
 
 }  // namespace
 }  // namespace touchline::cli

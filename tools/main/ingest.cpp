@@ -15,7 +15,7 @@
 namespace touchline::cli {
 namespace {
 
-constexpr const char* examples = R"(Examples:
+constexpr const char* ingest_examples = R"(Examples:
   touchline ingest --cluster run --match derby --input match.mp4 --end
   touchline ingest --cluster run --match derby --input srt://truck.example:9000
   touchline ingest --cluster run --match derby --input rtmp://0.0.0.0/live/$STREAM_KEY --listen
@@ -98,7 +98,7 @@ int run(const ingest_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_ingest(CLI::App& app) {
   auto options = std::make_shared<ingest_options>();
   options->to.declare(app);
   app.add_option("--input", options->input.url,
@@ -139,11 +139,11 @@ action declare(CLI::App& app) {
   app.add_flag("--end-on-hang-up", options->end_match,
                "Likewise, and when a live source hangs up, as it also does if it is killed")
       ->excludes(end);
-  app.footer(examples);
+  app.footer(ingest_examples);
   return [options] { return run(*options); };
 }
 
-const command ingest_command("ingest", ingest_summary, declare);
+const command ingest_command("ingest", ingest_summary, declare_ingest);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -15,7 +15,7 @@
 namespace touchline::cli {
 namespace {
 
-constexpr const char* examples = R"(Examples:
+constexpr const char* plan_examples = R"(Examples:
   touchline plan --viewers 200000 --sites 10 --ladder 1080:6000 --link-mbit-s 25000
   touchline plan --viewers 1200000 --sites 40 --ladder 1080:6000,720:3000,360:800 --mix 5,3,2 --link-mbit-s 25000
 
@@ -141,7 +141,7 @@ CLI::Validator between(double least, double most) {
           range};
 }
 
-action declare(CLI::App& app) {
+action declare_plan(CLI::App& app) {
   auto options = std::make_shared<plan_options>();
   edge::sizing_inputs& inputs = options->inputs;
   CLI::Option* viewers =
@@ -177,11 +177,11 @@ action declare(CLI::App& app) {
   app.add_option("--capacity", inputs.capacity, "The edges' setting of that name, if they have it")
       ->check(between(1, 1e8));
   app.add_flag("--json", options->json, "Print JSON");
-  app.footer(examples);
+  app.footer(plan_examples);
   return [options] { return run(*options); };
 }
 
-const command plan_command("plan", plan_summary, declare);
+const command plan_command("plan", plan_summary, declare_plan);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -24,7 +24,7 @@ namespace {
 
 using util::json;
 
-constexpr const char* examples = R"(Examples:
+constexpr const char* preview_examples = R"(Examples:
   touchline preview --cluster run --match cup --show goal --out frame.png     a match as it is set up now
   touchline preview --catalogue cup.json --theme theme.json --picture still.jpg --height 360
 
@@ -193,7 +193,7 @@ int run(const preview_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_preview(CLI::App& app) {
   auto options = std::make_shared<preview_options>();
   options->from.declare(app);
   app.add_option("--operator-token", options->from.operator_token, "With --origin")
@@ -221,11 +221,11 @@ action declare(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(180, 2160));
   app.add_option("--out", options->out, "The image to write")->capture_default_str();
-  app.footer(examples);
+  app.footer(preview_examples);
   return [options] { return run(*options); };
 }
 
-const command preview_command("preview", preview_summary, declare);
+const command preview_command("preview", preview_summary, declare_preview);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -91,7 +91,7 @@ void declare_resizing(CLI::App& app, rehearsal::resizing& to) {
   app.add_option("--seed", to.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
 }
 
-action declare(CLI::App& app) {
+action declare_rehearse(CLI::App& app) {
   auto options = std::make_shared<rehearse_options>();
   rehearsal::run_options& settings = options->run;
   app.add_option("scenario", settings.scenario_file, "The scenario file")
@@ -135,7 +135,7 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command rehearse("rehearse", rehearse_summary, declare);
+const command rehearse("rehearse", rehearse_summary, declare_rehearse);
 
 }  // namespace
 }  // namespace touchline::cli

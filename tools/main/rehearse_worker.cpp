@@ -86,7 +86,7 @@ int run(const rehearse_worker_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_rehearse_worker(CLI::App& app) {
   auto options = std::make_shared<rehearse_worker_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--coordinator", options->coordinator, "Where `rehearse --listen` waits")->required();
@@ -102,7 +102,7 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command rehearse_worker("rehearse-worker", rehearse_worker_summary, declare);
+const command rehearse_worker("rehearse-worker", rehearse_worker_summary, declare_rehearse_worker);
 
 }  // namespace
 }  // namespace touchline::cli

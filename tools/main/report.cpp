@@ -102,7 +102,7 @@ int run(const report_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_report(CLI::App& app) {
   auto options = std::make_shared<report_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--match,match", options->match, "The match")->required()->check(check_match_name);
@@ -125,7 +125,7 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command report("report", report_summary, declare);
+const command report("report", report_summary, declare_report);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -11,7 +11,7 @@
 namespace touchline::cli {
 namespace {
 
-constexpr const char* examples = R"(Examples:
+constexpr const char* statsbomb_examples = R"(Examples:
   touchline statsbomb events/7580.json --lineups lineups/7580.json --print catalogue > cup.json
   touchline statsbomb events/7580.json > cup.jsonl
   touchline feed --cluster run --match cup --catalogue cup.json --events cup.jsonl
@@ -56,7 +56,7 @@ int run(const statsbomb_options& options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_statsbomb(CLI::App& app) {
   auto options = std::make_shared<statsbomb_options>();
   app.add_option("events", options->events_file, "The match's file of events")
       ->required()
@@ -72,11 +72,11 @@ action declare(CLI::App& app) {
   app.add_option("--print", options->print, "What to print")
       ->capture_default_str()
       ->check(CLI::IsMember({"events", "players", "catalogue"}));
-  app.footer(examples);
+  app.footer(statsbomb_examples);
   return [options] { return run(*options); };
 }
 
-const command statsbomb_command("statsbomb", statsbomb_summary, declare);
+const command statsbomb_command("statsbomb", statsbomb_summary, declare_statsbomb);
 
 }  // namespace
 }  // namespace touchline::cli

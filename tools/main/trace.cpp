@@ -158,7 +158,7 @@ int run(const trace_options& options) {
   return found.suspects.empty() ? 1 : 0;
 }
 
-action declare(CLI::App& app) {
+action declare_trace(CLI::App& app) {
   auto options = std::make_shared<trace_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("clip", options->clip, "A recording of the restream, in any format that ffmpeg reads")
@@ -181,7 +181,7 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command trace("trace", trace_summary, declare);
+const command trace("trace", trace_summary, declare_trace);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -47,7 +47,7 @@ void print_links(const ctl::cluster_file& file, const std::string& shared_url, b
   static_cast<void>(std::fflush(stdout));
 }
 
-void watch(local::local_cluster& cluster, ctl::child_process* feed, const ctl::stop_request& stop) {
+void supervise(local::local_cluster& cluster, ctl::child_process* feed, const ctl::stop_request& stop) {
   std::set<std::string> ended;
   const auto note = [&](const std::string& name, bool running) {
     if (!running && ended.insert(name).second) {
@@ -99,12 +99,12 @@ int run(const up_options& options) {
     feed = std::make_unique<ctl::child_process>(ctl::child_options{argv, cluster.log_file("feed")});
   }
   print_links(cluster.file(), settings.shared_url, balancer.has_value(), options);
-  watch(cluster, feed.get(), stop);
+  supervise(cluster, feed.get(), stop);
   stop_successors(cluster, options.cluster.dir / "cluster.json");
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_up(CLI::App& app) {
   auto options = std::make_shared<up_options>();
   local::local_cluster_options& cluster = options->cluster;
   const CLI::Validator absolute(
@@ -164,7 +164,7 @@ action declare(CLI::App& app) {
   };
 }
 
-const command up("up", up_summary, declare);
+const command up("up", up_summary, declare_up);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -257,7 +257,7 @@ int run(watch_options options) {
   return 0;
 }
 
-action declare(CLI::App& app) {
+action declare_watch(CLI::App& app) {
   auto options = std::make_shared<watch_options>();
   app.add_option("--cluster", options->cluster, "The cluster's cluster.json, or the folder that holds it")
       ->envname("TOUCHLINE_CLUSTER");
@@ -278,7 +278,7 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command watch("watch", watch_summary, declare);
+const command watch("watch", watch_summary, declare_watch);
 
 }  // namespace
 }  // namespace touchline::cli

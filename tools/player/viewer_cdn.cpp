@@ -8,11 +8,11 @@ namespace touchline::player {
 namespace {
 
 /// A CDN that is silent for this long has failed, and there is still time to ask the edge.
-constexpr millis silence_ms = 1200;
+constexpr millis cdn_silence_ms = 1200;
 constexpr millis timeout_ms = 10'000;
 /// Between tries, while the edge has no room either.
 constexpr millis retry_ms = 1000;
-constexpr millis avoid_ms = 30'000;
+constexpr millis avoid_cdn_ms = 30'000;
 
 std::size_t first_box_bytes(std::string_view bytes) {
   return bytes.size() < sizeof(std::uint32_t)
@@ -49,7 +49,7 @@ void viewer::fetch_from_cdn(std::string_view url, const http::client_response& f
                whole->body += got.body.substr(has_overlay ? first_box_bytes(got.body) : 0);
                whole->pass_to([this](const http::client_response& joined) { take_answer(joined, true); });
              });
-  timer_.once(silence_ms, [this] {
+  timer_.once(cdn_silence_ms, [this] {
     if (cdn_->first_input_ms() == 0) {
       cdn_failed(0);
     }
@@ -60,7 +60,7 @@ void viewer::cdn_failed(int status) {
   const millis now_ms = group_.loop().now_ms();
   cdn_.reset();
   observer_.cdn_failed(status);
-  request_after(std::exchange(avoids_cdn_until_ms_, now_ms + avoid_ms) > now_ms ? retry_ms : 0);
+  request_after(std::exchange(avoids_cdn_until_ms_, now_ms + avoid_cdn_ms) > now_ms ? retry_ms : 0);
 }
 
 }  // namespace touchline::player

@@ -7,7 +7,7 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis sweep_ms = 1000;
+constexpr millis delivery_sweep_ms = 1000;
 /// Changes of sponsor within one segment, beyond which the oldest are forgotten.
 constexpr std::size_t max_runs = 8;
 /// From the newest part, or from the segment's closing if that was later.
@@ -56,7 +56,7 @@ std::uint64_t delivery_counter::note_sent(const segment_key& key, const segment_
   seen.runs.back().sent.set(request.part);
   seen.updated_ms = clock_.now_ms();
   if (!sweep_.pending()) {
-    sweep_.every(sweep_ms, [this] { sweep(); });
+    sweep_.every(delivery_sweep_ms, [this] { sweep(); });
   }
   return seen.runs.back().id;
 }

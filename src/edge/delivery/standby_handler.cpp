@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t max_held = 200'000;
 /// Proxies end a request that has been silent for a minute.
-constexpr millis max_wait_ms = 55'000;
+constexpr millis max_standby_ms = 55'000;
 /// A request whose connection has closed is dropped within this time.
 constexpr millis sweep_every_ms = 1000;
 constexpr std::string_view alarm_headers = "Cache-Control: no-store\r\nTouchline-Silent: 1\r\n";
@@ -30,7 +30,7 @@ standby_handler::standby_handler(const edge_context& edge, const load_controller
 
 void standby_handler::get(const http::request& request, http::response_handle reply) {
   const std::optional<millis> wait_ms =
-      read_wait(request.parameter("wait").value_or("0"), max_wait_ms, reply);
+      read_wait(request.parameter("wait").value_or("0"), max_standby_ms, reply);
   if (!wait_ms) {
     return;
   }

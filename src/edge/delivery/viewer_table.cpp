@@ -6,7 +6,7 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis sweep_every_ms = 1000;
+constexpr millis slot_sweep_ms = 1000;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ viewer_table::viewer_table(util::scheduler& clock, sessions::session_store& sess
       sessions_(sessions),
       sweep_(clock),
       viewers_(util::gauge("touchline_viewers", "Viewers who hold a place on this machine.")) {
-  sweep_.every(sweep_every_ms, [this] { release_silent(); });
+  sweep_.every(slot_sweep_ms, [this] { release_silent(); });
 }
 
 viewer_slot* viewer_table::find(const session_id& session) {
@@ -168,7 +168,7 @@ void viewer_table::release_silent() {
     if (each.taken && each.heard_ms <= now_ms - std::max(place_lifetime_ms, quiet_ms)) {
       release(each);
     }
-    if (each.heard_ms <= now_ms - sweep_every_ms) {
+    if (each.heard_ms <= now_ms - slot_sweep_ms) {
       stop_expecting(each);
     }
     if (each.taken && each.requests == 0 && each.heard_ms <= now_ms - quiet_ms) {

@@ -8,7 +8,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr std::size_t max_part_bytes = 32;
-constexpr std::size_t max_text_bytes = 256;
+constexpr std::size_t max_logged_bytes = 256;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ std::string loggable_path(std::string_view path) {
   for (const std::string_view part : admin::split_path(path)) {
     shown.append("/").append(part.size() > max_part_bytes ? "*" : part);
   }
-  return shown.substr(0, max_text_bytes);
+  return shown.substr(0, max_logged_bytes);
 }
 
 void access_log::follow(const http::request& request, const http::response_handle& reply) const {
@@ -25,7 +25,7 @@ void access_log::follow(const http::request& request, const http::response_handl
   const auto claims = path.size() >= 3 && path[1] == "s" ? signer_.read_token(path[2]) : std::nullopt;
   reply.observe([&clock = clock_, began_ms = reply.arrived_ms(), verb = request.verb,
                  path = loggable_path(request.path), session = claims ? session_text(claims->session) : "",
-                 agent = std::string(request.header("User-Agent").substr(0, max_text_bytes))](
+                 agent = std::string(request.header("User-Agent").substr(0, max_logged_bytes))](
                     const http::response& answer) {
     log::info("access", {{"method", http::name_of(verb)},
                          {"path", path},

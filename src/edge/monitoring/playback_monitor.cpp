@@ -9,8 +9,8 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis sweep_ms = 60'000;
-constexpr millis kept_ms = 3'600'000;
+constexpr millis playback_sweep_ms = 60'000;
+constexpr millis playback_kept_ms = 3'600'000;
 /// Beyond these, a history is kept only while its viewer is here.
 constexpr std::size_t max_histories = 100'000;
 
@@ -44,7 +44,7 @@ bool is_asking(const viewer_slot& viewer, const feed::follower& feed, millis now
 
 playback_monitor::playback_monitor(util::scheduler& clock)
     : clock_(clock), sweep_(clock, util::priority::upkeep) {
-  sweep_.every(sweep_ms, [this] { forget_old(); });
+  sweep_.every(playback_sweep_ms, [this] { forget_old(); });
 }
 
 playback_monitor::history& playback_monitor::history_of(const viewer_slot& viewer) {
@@ -141,7 +141,8 @@ void playback_monitor::sent(const segment_request& request, bool plain, std::opt
 }
 
 void playback_monitor::forget_old() {
-  const millis oldest_ms = clock_.now_ms() - (histories_.size() > max_histories ? sweep_ms : kept_ms);
+  const millis oldest_ms =
+      clock_.now_ms() - (histories_.size() > max_histories ? playback_sweep_ms : playback_kept_ms);
   for (history*& each : by_lease_) {
     each = each != nullptr && each->last_ms >= oldest_ms ? each : nullptr;
   }

@@ -18,7 +18,7 @@ constexpr std::size_t message_bytes = 600;
 constexpr millis idle_ms = 300'000;
 constexpr feed::page_number pages_at_once = 64;
 /// A player that starts at the oldest listed segment must have time to fetch it.
-constexpr std::uint64_t unlisted_ms = 60'000;
+constexpr std::uint64_t unlisted_end_ms = 60'000;
 
 void strip(model::seal& sealed) {
   std::string().swap(*sealed.mutable_figures());
@@ -88,7 +88,7 @@ void long_timelines::read(const feed::match& match, extent wanted, callback done
                                                                : match.seals.front()->sealed.number();
   const segment_number start = std::min(std::max(wanted.start, oldest), match.next() - 1);
   enqueue(std::make_shared<reading>(
-      reading{match, start, wanted.until, wanted.to_the_edge ? 0 : unlisted_ms, std::move(done)}));
+      reading{match, start, wanted.until, wanted.to_the_edge ? 0 : unlisted_end_ms, std::move(done)}));
 }
 
 void long_timelines::enqueue(std::shared_ptr<reading> job) {

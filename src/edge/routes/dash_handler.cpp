@@ -16,7 +16,7 @@
 namespace touchline::edge {
 namespace {
 
-constexpr std::size_t max_body_bytes = std::size_t{8} << 20;
+constexpr std::size_t max_dash_body_bytes = std::size_t{8} << 20;
 
 /// Whether any rendition's segments can be played with another's init.
 bool renditions_share_inits(const feed::follower& feed, const model::seal& sealed) {
@@ -34,7 +34,7 @@ std::optional<std::uint64_t> number_in(const session_request& request, std::stri
 }  // namespace
 
 dash_handler::dash_handler(const edge_context& edge, long_timelines& timelines)
-    : edge_(edge), timelines_(timelines), bodies_(edge.clock, max_body_bytes), sweep_(edge.clock) {
+    : edge_(edge), timelines_(timelines), bodies_(edge.clock, max_dash_body_bytes), sweep_(edge.clock) {
   sweep_.every(feed::retention_ms, [this] { bodies_.drop_unused_for(segment_period_ms); });
 }
 

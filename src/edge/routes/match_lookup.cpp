@@ -9,13 +9,13 @@ namespace {
 
 constexpr millis check_period_ms = 25;
 /// An origin reads etcd every 250 ms, and its word takes up to two heartbeats to come.
-constexpr millis max_wait_ms = 1200;
+constexpr millis max_lookup_wait_ms = 1200;
 
 /// `settled` may end the wait early.
 void await(util::scheduler& clock, const feed::follower& feed, millis asked_ms, std::function<bool()> settled,
            std::function<void(bool)> then) {
   const bool enough = feed.confirmed_ms() >= asked_ms || settled();
-  if (enough || !feed.current() || clock.now_ms() - asked_ms >= max_wait_ms) {
+  if (enough || !feed.current() || clock.now_ms() - asked_ms >= max_lookup_wait_ms) {
     then(enough);
     return;
   }

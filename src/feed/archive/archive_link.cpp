@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t max_calls = 1024;
 /// Time for a site peer to get a large blob from a distant origin.
-constexpr millis retry_ms = 1000;
+constexpr millis archive_retry_ms = 1000;
 
 }  // namespace
 
@@ -44,7 +44,7 @@ void archive_link::ask_among(const archive::request& asked, std::function<std::v
       rpc::call_options{.on = asked.has_given() ? rpc::channel::archive_bulk : rpc::channel::archive,
                         .request = packet.SerializeAsString(),
                         .peers = std::move(nodes),
-                        .retry_ms = retry_ms,
+                        .retry_ms = archive_retry_ms,
                         .timeout_ms = timeout_ms,
                         .replies_on = rpc::channel::archive_bulk},
       [this, id = id] {

@@ -6,8 +6,8 @@ namespace touchline::feed {
 namespace {
 
 constexpr std::size_t max_fetches = 512;
-constexpr millis retry_ms = 330;
-constexpr millis timeout_ms = 3 * retry_ms;
+constexpr millis fetch_retry_ms = 330;
+constexpr millis timeout_ms = 3 * fetch_retry_ms;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ rpc::call_options blob_fetcher::call_for(const std::string& hash, const pending_
   return {.on = rpc::channel::feed,
           .request = packet.SerializeAsString(),
           .peers = [this, &pending] { return beats_.upstreams(pending.route, pending.suspect); },
-          .retry_ms = retry_ms,
+          .retry_ms = fetch_retry_ms,
           .timeout_ms = timeout_ms,
           .expected_reply_bytes = last_base_bytes_};
 }

@@ -20,7 +20,7 @@ namespace {
 /// them there are, the longer it waits.
 constexpr millis extra_beat_delay_ms = 5;
 constexpr millis running_matches_a_ms = 4;
-constexpr millis upkeep_period_ms = 1000;
+constexpr millis publisher_upkeep_ms = 1000;
 
 wire::head head_of(const match_head& head) {
   wire::head at;
@@ -61,7 +61,7 @@ class feed_publisher::state final : public update_source {
       ship_change(std::move(head));
     }
     beats_.every(heartbeat_period_ms, [this] { beat(); });
-    upkeep_.every(upkeep_period_ms, [this] {
+    upkeep_.every(publisher_upkeep_ms, [this] {
       share_last_seen();
       fetch_offered_pages();
     });

@@ -7,14 +7,14 @@
 namespace touchline::media::cenc {
 namespace {
 
-constexpr std::size_t visual_entry_bytes = 78;
+constexpr std::size_t visual_fields_bytes = 78;
 constexpr std::size_t audio_entry_bytes = 28;
 /// Tags ride in every seal.
 constexpr std::size_t max_pssh_bytes = 4096;
 
 /// The content of its `sinf` box, or empty if it is clear.
 std::string_view protection_of(const box& entry) {
-  const std::size_t fields_bytes = entry.type == "encv" ? visual_entry_bytes : audio_entry_bytes;
+  const std::size_t fields_bytes = entry.type == "encv" ? visual_fields_bytes : audio_entry_bytes;
   return entry.type.starts_with("enc")
              ? find_box(field_reader(entry.content).skip(fields_bytes).rest(), {"sinf"})
              : "";

@@ -25,7 +25,7 @@ struct located_track {
   std::vector<std::string_view> ancestors;
 };
 
-located_track locate(std::string_view init, std::string_view entry_type = "avc1") {
+located_track locate_track(std::string_view init, std::string_view entry_type = "avc1") {
   const std::string_view moov = find_box(init, {"moov"});
   std::vector<std::string_view> video;
   for (std::string_view rest = moov; const auto child = take_box(rest);) {
@@ -70,7 +70,7 @@ std::array<std::vector<std::string_view>, 2> split_configuration(std::string_vie
 
 avc_track read_avc_track(std::string_view init) {
   const auto info = read_init(init);
-  avc_track track{.configuration = std::string(locate(init).configuration)};
+  avc_track track{.configuration = std::string(locate_track(init).configuration)};
   require(info && info->kind == model::video_track, "it is not fragmented MP4 with one video track");
   track.id = info->track_id;
   const auto [sequences, pictures] = split_configuration(track.configuration);
@@ -98,19 +98,19 @@ std::vector<parameter_sets> read_configuration(std::string_view configuration) {
 }
 
 parameter_sets read_first_stream(std::string_view init) {
-  return read_configuration(locate(init).configuration).front();
+  return read_configuration(locate_track(init).configuration).front();
 }
 
 std::vector<std::string_view> parameter_sets_in(std::string_view init) {
   const bool in_band = read_init(init).value_or(init_info{}).codecs.starts_with("avc3");
-  auto [units, pictures] = split_configuration(locate(init, in_band ? "avc3" : "avc1").configuration);
+  auto [units, pictures] = split_configuration(locate_track(init, in_band ? "avc3" : "avc1").configuration);
   units.insert(units.end(), pictures.begin(), pictures.end());
   return units;
 }
 
 std::string parameter_set_units(std::string_view init) {
   std::string units;
-  for (const auto& of_a_kind : split_configuration(locate(init).configuration)) {
+  for (const auto& of_a_kind : split_configuration(locate_track(init).configuration)) {
     for (const std::string_view nal : of_a_kind) {
       append_number(units, nal.size(), 4);
       units += nal;
@@ -120,7 +120,7 @@ std::string parameter_set_units(std::string_view init) {
 }
 
 std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom) {
-  const located_track located = locate(init);
+  const located_track located = locate_track(init);
   const std::string old_sps = read_avc_track(init).sps;
   const std::string sps = resize_sps(old_sps, rows, crop_bottom);
   const std::uint32_t height = (rows * macroblock_pixels) - crop_bottom;

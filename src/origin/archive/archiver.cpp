@@ -7,7 +7,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 200;
+constexpr millis archive_period_ms = 200;
 constexpr millis turn_ms = 1000;
 
 /// A page that has begun to leave the live store is passed over.
@@ -25,7 +25,7 @@ archiver::archiver(const archive_context& context, archive_store& store, index_w
       turns_(context, turn_ms, "a page could not be archived, and will be tried again"),
       uploads_(context, bucket_turn_ms, ""),
       timer_(context.clock, util::priority::upkeep) {
-  timer_.every(check_period_ms, [this] { check_matches(); });
+  timer_.every(archive_period_ms, [this] { check_matches(); });
 }
 
 void archiver::check_matches() {

@@ -12,7 +12,7 @@ namespace touchline::origin {
 namespace {
 
 constexpr const char* claims_file = "bucket-claims";
-constexpr millis check_period_ms = 500;
+constexpr millis claim_period_ms = 500;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ bucket_claims::bucket_claims(const archive_context& context, const std::filesyst
     : context_(context), timer_(context.clock, util::priority::upkeep) {
   std::ifstream listed(data_dir / claims_file);
   matches_.insert(std::istream_iterator<match_id>(listed), {});
-  timer_.every(check_period_ms, [this] { claim_next(); });
+  timer_.every(claim_period_ms, [this] { claim_next(); });
 }
 
 // A deleted match's head is changed too, since its video is still in the bucket.

@@ -5,9 +5,9 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 100;
+constexpr millis move_period_ms = 100;
 constexpr millis probe_period_ms = 30'000;
-constexpr millis retry_ms = 2000;
+constexpr millis move_retry_ms = 2000;
 
 }  // namespace
 
@@ -39,7 +39,7 @@ bucket_mover::bucket_mover(const archive_context& context, archive_store& store,
       timer_(context.clock, util::priority::upkeep),
       next_probe_(context.clock, util::priority::upkeep) {
   if (context.bucket) {
-    timer_.every(check_period_ms, [this] { check_matches(); });
+    timer_.every(move_period_ms, [this] { check_matches(); });
     next_probe_.once(0, [this] { probe(); });
   }
 }
@@ -54,7 +54,7 @@ void bucket_mover::probe() {
       [bucket = context_.bucket] { return error_of([&] { static_cast<void>(bucket->list({})); }); },
       [this](std::string error) {
         probe_error_ = std::move(error);
-        next_probe_.once(probe_error_.empty() ? probe_period_ms : retry_ms, [this] { probe(); });
+        next_probe_.once(probe_error_.empty() ? probe_period_ms : move_retry_ms, [this] { probe(); });
       });
 }
 
@@ -88,7 +88,7 @@ void bucket_mover::read_backlog(const video_head& head) {
   }
   store_.read_index(head, [this, head, &waiting](const archive_store::shared_index& index) {
     if (!index) {
-      context_.clock.after(retry_ms, [&waiting] { waiting.reading = false; });
+      context_.clock.after(move_retry_ms, [&waiting] { waiting.reading = false; });
       return;
     }
     waiting = {head.archive().index_hash()};

@@ -7,7 +7,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis retry_ms = 2000;
+constexpr millis turn_retry_ms = 2000;
 constexpr int lasting_failures = 3;
 
 }  // namespace
@@ -35,7 +35,7 @@ void match_turns::end(const model::match_info& match, const std::string& error) 
     mine = {};
     return;
   }
-  mine = {mine.page, context_.clock.now_ms() + retry_ms, false, mine.failures + 1, error};
+  mine = {mine.page, context_.clock.now_ms() + turn_retry_ms, false, mine.failures + 1, error};
   failures_.Increment();
   log::error(failure_, {{"match", match.name()}, {"cause", error}});
 }

@@ -10,7 +10,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 1000;
+constexpr millis billing_period_ms = 1000;
 /// The first bill takes no joins until the match's own has closed.
 constexpr millis first_bill_lead_ms = 600'000;
 
@@ -97,7 +97,7 @@ class bill_opening final : public operation {
 
 replay_bills::replay_bills(publish_queue& requests)
     : requests_(requests), timer_(requests.context().clock, util::priority::upkeep) {
-  timer_.every(check_period_ms, [this] { open_one(); });
+  timer_.every(billing_period_ms, [this] { open_one(); });
 }
 
 void replay_bills::open_one() {

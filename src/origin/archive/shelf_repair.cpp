@@ -10,7 +10,7 @@ namespace {
 constexpr millis at_once = std::numeric_limits<millis>::min();
 constexpr millis never = std::numeric_limits<millis>::max();
 constexpr millis tick_ms = 500;
-constexpr millis retry_ms = 5000;
+constexpr millis repair_retry_ms = 5000;
 
 /// How often each task comes round. A large archive takes longer, so that the work a second is bounded.
 struct pace {
@@ -65,7 +65,7 @@ shelf_state shelf_repair::state() const {
         kind == job::page && place_ == place::disk && each.why <= lack::lost && !each.read_back ? 1 : 0;
     if (each.why == lack::lost) {
       found.with_losses.insert(match);
-    } else if (now_ms - each.short_since_ms.value_or(now_ms) > retry_ms) {
+    } else if (now_ms - each.short_since_ms.value_or(now_ms) > repair_retry_ms) {
       ++found.overdue;
       found.cause = found.cause.empty() ? each.error : found.cause;
     }
@@ -289,7 +289,7 @@ void shelf_repair::conclude(const task_key& key, bool read_back, const order_res
   const bool is_settled = result.why <= lack::lost;
   ended.short_since_ms = is_settled ? std::nullopt : std::optional(ended.short_since_ms.value_or(now_ms));
   const pace& listings = place_ == place::disk ? disk_listings : bucket_listings;
-  plan(key, is_settled ? listings.due_ms(now_ms, tasks_.size(), page) : now_ms + retry_ms);
+  plan(key, is_settled ? listings.due_ms(now_ms, tasks_.size(), page) : now_ms + repair_retry_ms);
   if (kind == job::page && place_ == place::disk) {
     ended.read_back = is_settled && (read_back || ended.read_back);
     if (!ended.read_back) {

@@ -11,9 +11,9 @@ namespace touchline::origin {
 namespace {
 
 constexpr auto bulk = rpc::channel::origin_bulk;
-constexpr millis retry_ms = 250;
-constexpr millis write_timeout_ms = 2500;
-constexpr millis read_timeout_ms = 1000;
+constexpr millis copy_retry_ms = 250;
+constexpr millis blob_write_timeout_ms = 2500;
+constexpr millis blob_read_timeout_ms = 1000;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ rpc::call_options replicated_blob_store::call_for(const blob_message& request, m
           .request = request.SerializeAsString(),
           .peers = [this] { return other_origins(); },
           .fanout = rpc::all_peers,
-          .retry_ms = retry_ms + distance.rtt_ms,
+          .retry_ms = copy_retry_ms + distance.rtt_ms,
           .timeout_ms = timeout_ms + distance.slow_start_ms,
           .expected_reply_bytes = request.type() == blob_message::want ? last_blob_bytes_ : 0};
 }
@@ -59,7 +59,7 @@ void replicated_blob_store::secure(const blob& item, local_blob_store::write_cal
   last_blob_bytes_ = item.bytes->size();
   write.done = std::move(done);
   write.call.emplace(clock_, peers_,
-                     call_for(request, write_timeout_ms + time_to_move_ms(item.bytes->size())),
+                     call_for(request, blob_write_timeout_ms + time_to_move_ms(item.bytes->size())),
                      [this, id = id] { end_write(id); });
   local_store_.write(item, [this, id = id](const std::string& error) { on_kept(id, view_.self(), error); });
 }
@@ -96,7 +96,7 @@ void replicated_blob_store::read_from_others(const std::string& hash, std::size_
   request.set_hash(hash);
   read.hash = hash;
   read.done = std::move(done);
-  rpc::call_options options = call_for(request, read_timeout_ms);
+  rpc::call_options options = call_for(request, blob_read_timeout_ms);
   options.fanout = fanout;
   options.replies_on = bulk;
   read.call.emplace(clock_, peers_, std::move(options), [this, id = id] {

@@ -9,7 +9,7 @@ namespace {
 
 using util::json;
 
-constexpr millis check_period_ms = 1000;
+constexpr millis space_check_ms = 1000;
 /// Spares an etcd that is full of live data, which no recovery can shrink.
 constexpr millis failed_recovery_pause_ms = 5000;
 constexpr millis call_timeout_ms = 2000;
@@ -55,7 +55,7 @@ void space_monitor::on_status(const json& status) {
     try_a_write();
     return;
   }
-  next_check_.once(check_period_ms, [this] { check(); });
+  next_check_.once(space_check_ms, [this] { check(); });
 }
 
 void space_monitor::compact(const json& revision) {
@@ -102,7 +102,7 @@ void space_monitor::try_a_write() {
              transaction_request(encode_transaction({.puts = {{probe_key_, ""}}}, ""), call_timeout_ms),
              [this](const http::client_response& response) {
                set_full(!decode_outcome(response.body).answered());
-               next_check_.once(full_ ? failed_recovery_pause_ms : check_period_ms, [this] { check(); });
+               next_check_.once(full_ ? failed_recovery_pause_ms : space_check_ms, [this] { check(); });
              });
 }
 

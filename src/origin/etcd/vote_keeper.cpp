@@ -9,7 +9,7 @@ namespace {
 
 using address = cluster::etcd_member_address;
 
-constexpr millis retry_ms = 1000;
+constexpr millis vote_retry_ms = 1000;
 /// A recovery changes the votes with no change of the map.
 constexpr millis recheck_ms = 5000;
 
@@ -64,7 +64,7 @@ void vote_keeper::follow(wanted_members wanted) {
 }
 
 void vote_keeper::list() {
-  next_try_.once(retry_ms, [this] { list(); });
+  next_try_.once(vote_retry_ms, [this] { list(); });
   const std::string url = wanted_.voters.at(turn_++ % wanted_.voters.size()).client_url;
   http_.send(url, {.verb = "POST", .target = "/v3/cluster/member/list", .body = "{}"},
              [this, url](const http::client_response& response) {

@@ -17,7 +17,7 @@ namespace {
 
 namespace cenc = media::cenc;
 
-constexpr millis retry_ms = 5000;
+constexpr millis key_retry_ms = 5000;
 /// By then its match has ended, or another origin has supplied the key.
 constexpr millis attempt_life_ms = 600'000;
 
@@ -117,7 +117,7 @@ std::optional<model::content_key> key_supplier::offer_fetched(const model::match
     if (last.key && last.after_id == after_id) {
       return last.key;
     }
-    if (!last.ended_ms || (!last.key && clock_.now_ms() - *last.ended_ms < retry_ms)) {
+    if (!last.ended_ms || (!last.key && clock_.now_ms() - *last.ended_ms < key_retry_ms)) {
       return std::nullopt;
     }
   }

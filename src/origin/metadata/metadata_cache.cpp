@@ -11,7 +11,7 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis poll_period_ms = 250;
-constexpr millis retry_ms = 50;
+constexpr millis poll_retry_ms = 50;
 /// Bounds on one read. etcd walks all of a range's keys whatever the limit, so the range is bounded too.
 constexpr std::uint64_t indexes_a_read = 1024;
 constexpr std::int64_t records_a_read = 256;
@@ -409,7 +409,7 @@ void metadata_cache::fill(std::span<const match_id> ids, gap lacking) {
     }
     run(work, [this, group, lacking](const outcome& result) {
       const bool gained = std::ranges::any_of(result.reads, [](const auto& range) { return !range.empty(); });
-      clock_.after(gained ? 0 : retry_ms, [this, group, lacking] {
+      clock_.after(gained ? 0 : poll_retry_ms, [this, group, lacking] {
         --open_fills_;
         std::ranges::for_each(group, [&](match_id id) { filling_.erase({id, lacking}); });
         settle();
@@ -425,7 +425,7 @@ void metadata_cache::fill_blob(match_id id) {
     if (bytes) {
       matches_.at(id).load_batch(first, *bytes);
     }
-    clock_.after(bytes ? 0 : retry_ms, [this, id] {
+    clock_.after(bytes ? 0 : poll_retry_ms, [this, id] {
       filling_.erase({id, gap::batch_blob});
       settle();
     });

@@ -112,7 +112,7 @@ std::string check_size(const model::looks& looks) {
              : fmt::format("names and phrases may total {} KiB; leave some out", max_looks_bytes >> 10);
 }
 
-model::looks as_created(const model::catalogue& choices) {
+model::looks looks_as_created(const model::catalogue& choices) {
   model::looks looks;
   *looks.mutable_home() = choices.home();
   *looks.mutable_away() = choices.away();
@@ -123,11 +123,11 @@ model::looks as_created(const model::catalogue& choices) {
 }  // namespace
 
 model::looks looks_of(const model::catalogue& choices) {
-  return choices.has_looks() ? choices.looks() : as_created(choices);
+  return choices.has_looks() ? choices.looks() : looks_as_created(choices);
 }
 
 model::looks looks_of(const model::catalogue& choices, const model::seal& sealed) {
-  return sealed.has_looks() ? sealed.looks() : as_created(choices);
+  return sealed.has_looks() ? sealed.looks() : looks_as_created(choices);
 }
 
 std::string read_teams(const json& teams, model::team& home, model::team& away) {
@@ -165,7 +165,7 @@ std::string put_theme(model::looks& looks, const model::catalogue& choices, std:
   if (!theme || !theme->is_object()) {
     return "the theme must be a JSON object, but " + why_not_an_object(body);
   }
-  const model::looks before = std::exchange(looks, as_created(choices));
+  const model::looks before = std::exchange(looks, looks_as_created(choices));
   *looks.mutable_players() = before.players();
   looks.mutable_home()->set_crest_hash(before.home().crest_hash());
   looks.mutable_away()->set_crest_hash(before.away().crest_hash());

@@ -30,7 +30,7 @@ void pack_ranges(const segment_ranges& ranges, packed_ranges& out) {
   }
 }
 
-bool holds(const segment_ranges& ranges, segment_number number) {
+bool covers_segment(const segment_ranges& ranges, segment_number number) {
   return std::ranges::any_of(
       ranges, [number](const segment_range& each) { return each.first <= number && number <= each.last; });
 }
@@ -53,7 +53,7 @@ void add_tracked(segment_ranges& ranges, const segment_ranges& more) {
 void insert_segment(segment_ranges& ranges, segment_number number) {
   if (!ranges.empty() && ranges.back().last + 1 == number) {
     ranges.back().last = number;
-  } else if (!holds(ranges, number)) {
+  } else if (!covers_segment(ranges, number)) {
     unite(ranges, {{number, number}});
   }
 }
@@ -106,7 +106,7 @@ void pictures_sent::note_sent(segment_number number, bool as_due, bool slate) {
       presume_shown(claim.first, number);
     }
   }
-  new_since_lapse_ += holds(known_.shown, number) || holds(known_.presumed, number) ? 0 : 1;
+  new_since_lapse_ += covers_segment(known_.shown, number) || covers_segment(known_.presumed, number) ? 0 : 1;
   insert_segment(as_due ? known_.shown : known_.missed, number);
   if (!as_due && slate) {
     insert_segment(known_.slated, number);
@@ -114,7 +114,7 @@ void pictures_sent::note_sent(segment_number number, bool as_due, bool slate) {
 }
 
 bool pictures_sent::take_beacons(segment_number number) {
-  const bool is_new = !holds(known_.tracked, number);
+  const bool is_new = !covers_segment(known_.tracked, number);
   add_tracked(known_.tracked, {{number, number}});
   add_tracked(tracked_untold_, {{number, number}});
   return is_new;
@@ -141,18 +141,18 @@ segment_ranges pictures_sent::standing_claims() const {
 }
 
 bool pictures_sent::has_had(segment_number number) const {
-  return holds(known_.shown, number) || std::ranges::count(under_way_, number) > 0 ||
-         ((holds(known_.presumed, number) || holds(standing_claims(), number)) &&
-          !holds(known_.missed, number));
+  return covers_segment(known_.shown, number) || std::ranges::count(under_way_, number) > 0 ||
+         ((covers_segment(known_.presumed, number) || covers_segment(standing_claims(), number)) &&
+          !covers_segment(known_.missed, number));
 }
 
 bool pictures_sent::has_missed(segment_number number) const {
-  return holds(known_.missed, number) && !holds(known_.shown, number);
+  return covers_segment(known_.missed, number) && !covers_segment(known_.shown, number);
 }
 
 bool pictures_sent::had_match_in(segment_number first, segment_number end) const {
   for (; first < end; ++first) {
-    if (has_missed(first) && !has_had(first) && !holds(known_.slated, first)) {
+    if (has_missed(first) && !has_had(first) && !covers_segment(known_.slated, first)) {
       return true;
     }
   }
@@ -161,7 +161,8 @@ bool pictures_sent::had_match_in(segment_number first, segment_number end) const
 
 bool pictures_sent::awaits_word_of(segment_number first, segment_number end) const {
   for (; first < end; ++first) {
-    if (holds(known_.claimed, first) && !holds(known_.shown, first) && !holds(known_.missed, first)) {
+    if (covers_segment(known_.claimed, first) && !covers_segment(known_.shown, first) &&
+        !covers_segment(known_.missed, first)) {
       return true;
     }
   }
@@ -169,11 +170,11 @@ bool pictures_sent::awaits_word_of(segment_number first, segment_number end) con
 }
 
 bool pictures_sent::is_claimed_here(segment_number number) const {
-  return holds(confirmed_claim_, number) && holds(reported_claim_, number);
+  return covers_segment(confirmed_claim_, number) && covers_segment(reported_claim_, number);
 }
 
 bool pictures_sent::is_unexpected(segment_number number) const {
-  return !holds(reported_claim_, number) || holds(known_.missed, number);
+  return !covers_segment(reported_claim_, number) || covers_segment(known_.missed, number);
 }
 
 bool pictures_sent::goes_on_at(segment_number number) const {

@@ -12,8 +12,8 @@ constexpr millis memory_ms = 10'000;
 /// An edge that has reported no draw for a segment and two rounds has no share.
 constexpr millis edge_memory_ms = 2 * segment_period_ms;
 constexpr millis judge_every_ms = 1000;
-constexpr millis tick_ms = 100;
-constexpr std::size_t max_draws = 512;
+constexpr millis count_period_ms = 100;
+constexpr std::size_t max_counted_draws = 512;
 
 /// Stretches of the match with gaps between them that one player would not leave.
 std::uint32_t places_in(std::vector<timed_draw> draws) {
@@ -69,7 +69,7 @@ void copy_counter::adopt(const session_key& key, const wire::draw_report& report
 }
 
 millis copy_counter::age_of(const draw& one) const {
-  return static_cast<std::uint16_t>((now_ms_ / tick_ms) - one.tick) * tick_ms;
+  return static_cast<std::uint16_t>((now_ms_ / count_period_ms) - one.tick) * count_period_ms;
 }
 
 void copy_counter::count(const session_key& key, const wire::draw_report& report, segment_number number,
@@ -82,11 +82,11 @@ void copy_counter::count(const session_key& key, const wire::draw_report& report
   auto& draws = past.draws;
   draws.erase(draws.begin(),
               std::ranges::find_if(draws, [&](const draw& each) { return age_of(each) <= kept_ms; }));
-  if (draws.size() == max_draws) {  // those who lead a crowd are evidence enough
+  if (draws.size() == max_counted_draws) {  // those who lead a crowd are evidence enough
     draws.erase(std::ranges::min_element(draws, {}, &draw::number));
   }
   draws.push_back({number, static_cast<std::uint16_t>(std::min<std::uint32_t>(copies, UINT16_MAX)),
-                   static_cast<std::uint16_t>(now_ms_ / tick_ms)});
+                   static_cast<std::uint16_t>(now_ms_ / count_period_ms)});
   std::uint32_t of_number = 0;
   double drawn_ms = 0;
   for (const draw& each : draws) {

@@ -10,14 +10,14 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis sweep_ms = 60'000;
+constexpr millis picture_sweep_ms = 60'000;
 constexpr std::size_t max_claims = 32;
 
 }  // namespace
 
 void picture_log::observe(const wire::batch& batch, wire::answer& answer) {
   const millis now_ms = clock_.now_ms();
-  if (now_ms - swept_ms_ >= sweep_ms) {
+  if (now_ms - swept_ms_ >= picture_sweep_ms) {
     swept_ms_ = now_ms;
     absl::erase_if(sessions_,
                    [now_ms](const auto& each) { return now_ms - each.second.heard_ms > picture_memory_ms; });

@@ -11,7 +11,7 @@ namespace touchline::sessions {
 namespace {
 
 /// A shard takes three round trips and two flushes, and the whole bill has 15 s.
-std::uint32_t shards_at_once(std::uint32_t shards) {
+std::uint32_t shards_billed_at_once(std::uint32_t shards) {
   return std::max(std::min(shards, 16U), shards / 8);
 }
 
@@ -26,7 +26,7 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
         done_(std::move(done)) {}
 
   void start() {
-    while (next_shard_ < shards_at_once(counted_.bill.shards)) {
+    while (next_shard_ < shards_billed_at_once(counted_.bill.shards)) {
       start_shard();
     }
   }

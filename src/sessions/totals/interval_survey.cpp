@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t shards_at_once = 256;
 constexpr std::uint32_t max_stretches = 1 << 16;
 
-std::uint64_t total_of(const wire::answer& answer) {
+std::uint64_t total_in(const wire::answer& answer) {
   std::uint64_t total = 0;
   for (const auto& [stretch, counts] : answer.stretches()) {
     total = std::accumulate(counts.by_sponsor().begin(), counts.by_sponsor().end(), total);
@@ -40,7 +40,7 @@ struct page_answers {
     deliveries_unstored |= answer.deliveries_unstored();
     all_alike &= !any || answer.digest() == best.digest();
     if (!std::exchange(any, true) ||
-        std::pair(gathered, total_of(answer)) > std::pair(complete, total_of(best))) {
+        std::pair(gathered, total_in(answer)) > std::pair(complete, total_in(best))) {
       best = answer;
       complete = gathered;
     }

@@ -26,7 +26,7 @@ constexpr std::array shares_of_break = {1.0 / 6, 1.0 / 5, 1.0 / 3, 1.0 / 2};
 constexpr int base = 8;
 constexpr int luma_step = 24;
 constexpr int black_luma = 16;  // one step below the digit 0
-constexpr long max_seconds = 60;
+constexpr long max_ad_seconds = 60;
 constexpr long lowest_tone_hz = 300;
 constexpr long tone_step_hz = 50;
 
@@ -57,7 +57,7 @@ std::vector<marked_ad> encode_marked_ads(double break_s) {
   const absl::Cleanup remove_folder = [&folder] { fs::remove_all(folder); };
   std::vector<marked_ad> made;
   for (const double share : shares_of_break) {
-    const long seconds = std::clamp(std::lround(break_s * share), 2 + std::ssize(made), max_seconds);
+    const long seconds = std::clamp(std::lround(break_s * share), 2 + std::ssize(made), max_ad_seconds);
     ctl::child_process ffmpeg({.argv = {"ffmpeg", "-nostdin", "-loglevel", "error", "-y", "-f", "lavfi", "-i",
                                         source_of(made.size()), "-t", std::to_string(seconds), "-preset",
                                         "ultrafast", "-b:v", "3M", folder / "ad.mp4"},

@@ -13,7 +13,7 @@ namespace {
 
 namespace cenc = media::cenc;
 
-constexpr millis timeout_ms = 1000;
+constexpr millis key_timeout_ms = 1000;
 
 bool is_protected(const cenc::subsample_map& map) {
   return map.empty() || map.front().protected_bytes > 0;
@@ -29,7 +29,7 @@ void match_key::fetch(std::string_view origin, const std::string& session_path,
                       const http::http_client_options& options) {
   const auto get = [&](const std::string& name) {
     const http::fetched answer =
-        http::fetch(origin, {.target = session_path + "/" + name, .timeout_ms = timeout_ms}, options);
+        http::fetch(origin, {.target = session_path + "/" + name, .timeout_ms = key_timeout_ms}, options);
     return answer.status == 200 ? answer.body : "";
   };
   const std::string init = get("init.mp4");

@@ -7,7 +7,7 @@
 namespace touchline::rehearsal {
 namespace {
 
-constexpr unsigned max_waiting = 4;
+constexpr unsigned max_waiting_pictures = 4;
 /// At the very lowest, a busy host would decode next to nothing.
 constexpr int low_priority = 10;
 
@@ -22,7 +22,7 @@ picture_sampler::picture_sampler(io::loop& owner, counters& results, const wire:
 }
 
 void picture_sampler::check(sampled_answer answer) {
-  if (waiting_ >= max_waiting && !answer.is_ad()) {
+  if (waiting_ >= max_waiting_pictures && !answer.is_ad()) {
     return;
   }
   ++waiting_;

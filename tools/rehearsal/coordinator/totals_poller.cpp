@@ -6,7 +6,7 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr millis reading_period_ms = 330;
-constexpr millis timeout_ms = 32'000;
+constexpr millis poll_timeout_ms = 32'000;
 constexpr std::size_t sessions_at_once = 128;
 constexpr int attempts_per_session = 4;
 
@@ -44,7 +44,7 @@ node_index totals_poller::any_healthy_node() {
 void totals_poller::read_totals() {
   const totals_reading* latest = audit_.latest();
   const bool complete = latest != nullptr && latest->complete_as_of_ms >= all_left_ms_ + slack_ms_;
-  if (done_ && (complete || context_.loop.wall_ms() - all_left_ms_ > timeout_ms)) {
+  if (done_ && (complete || context_.loop.wall_ms() - all_left_ms_ > poll_timeout_ms)) {
     timer_.stop();
     concluded_ = true;
     audit_.conclude();

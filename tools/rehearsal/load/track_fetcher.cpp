@@ -9,7 +9,7 @@ namespace {
 
 /// Leaves time within the promise for two machines that are silent.
 constexpr millis silence_ms = 800;
-constexpr millis timeout_ms = 10'000;
+constexpr millis track_timeout_ms = 10'000;
 
 bool is_final(int status) {
   return status == 200 || status / 100 == 4;
@@ -47,7 +47,7 @@ void track_fetcher::send(const std::string& origin) {
   }
   open(connection_, origin);
   connection_->send({.target = session_.path() + "/" + waiting_.front().file,
-                     .timeout_ms = timeout_ms,
+                     .timeout_ms = track_timeout_ms,
                      .host = session_.shared_host()},
                     [this](const http::client_response& response) { on_response(response); });
   timer_.once(silence_ms, [this] { hedge(); });
@@ -60,7 +60,7 @@ void track_fetcher::hedge() {
   open(hedge_, next == first ? after(first) : next);
   const std::string target =
       fmt::format("{}/{}?hedge=1&from={}", session_.path(), waiting_.front().file, player::host_of(first));
-  hedge_->send({.target = target, .timeout_ms = timeout_ms, .host = session_.shared_host()},
+  hedge_->send({.target = target, .timeout_ms = track_timeout_ms, .host = session_.shared_host()},
                [this](const http::client_response& response) {
                  if (is_final(response.status) || response.status == 307) {
                    connection_ = std::move(hedge_);

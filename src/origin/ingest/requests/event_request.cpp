@@ -16,7 +16,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis max_lead_ms = 10'000;
+constexpr millis max_event_lead_ms = 10'000;
 /// A larger batch would hold up seals in etcd's log, so it is stored as a blob.
 constexpr std::size_t max_inline_bytes = std::size_t{32} << 10;
 /// A smaller body is parsed sooner than it could be handed to a worker.
@@ -238,11 +238,11 @@ class event_post final : public event_operation {
                         next, line.seq),
             first};
       }
-      if (line.seq == next && line.time_ms > now_ms + max_lead_ms) {
+      if (line.seq == next && line.time_ms > now_ms + max_event_lead_ms) {
         return publish_result{
             422, fmt::format("Event {} is stamped {} ms ahead of the origins' clock, and the limit is "
                              "{}. Nothing was stored: use Unix milliseconds, and check both clocks.",
-                             line.seq, line.time_ms - now_ms, max_lead_ms)};
+                             line.seq, line.time_ms - now_ms, max_event_lead_ms)};
       }
       if (line.seq == next && line.time_ms < min_time_ms_) {
         return publish_result{
@@ -325,7 +325,7 @@ class event_post final : public event_operation {
     }
     const millis newest_ms =
         std::ranges::max(added.list().events() | std::views::transform(&stored_event::time_ms));
-    if (!follows_namesake(match.video(), newest_ms - max_lead_ms)) {
+    if (!follows_namesake(match.video(), newest_ms - max_event_lead_ms)) {
       return;
     }
     if (match.event_bytes() > max_backlog_bytes) {

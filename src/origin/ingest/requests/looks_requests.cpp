@@ -18,7 +18,7 @@ struct looks_edit {
   std::optional<blob> image;
 };
 
-publish_result refusal_for(const std::string& error) {
+publish_result looks_refusal(const std::string& error) {
   return {error.empty() ? 200 : 400, error};
 }
 
@@ -92,14 +92,14 @@ submission submit(const publish_queue& at, std::string match, looks_edit edit) {
 
 submission change_players(const publish_queue& at, std::string match, std::string body) {
   auto apply = [body = std::move(body)](model::looks& looks, const model::catalogue& /*choices*/) {
-    return refusal_for(overlay::put_players(looks, body));
+    return looks_refusal(overlay::put_players(looks, body));
   };
   return submit(at, std::move(match), {"players", std::move(apply), pixels::check_players});
 }
 
 submission change_theme(const publish_queue& at, std::string match, std::string body) {
   auto apply = [body = std::move(body)](model::looks& looks, const model::catalogue& choices) {
-    return refusal_for(overlay::put_theme(looks, choices, body));
+    return looks_refusal(overlay::put_theme(looks, choices, body));
   };
   return submit(at, std::move(match), {"theme", std::move(apply), pixels::check_theme});
 }

@@ -17,8 +17,8 @@ struct numbered_label {
   std::uint32_t planned_parts = 1;
 };
 
-std::variant<numbered_label, publish_result> read_label(const http::request& request,
-                                                        const admin::path_parts& path) {
+std::variant<numbered_label, publish_result> read_numbered_label(const http::request& request,
+                                                                 const admin::path_parts& path) {
   const auto number = admin::parse_number(path[4]);
   const auto time_ms = admin::parse_number(request.header("Touchline-Time"));
   const auto parts = read_planned_parts(request);
@@ -39,8 +39,8 @@ std::variant<numbered_label, publish_result> read_label(const http::request& req
                         std::get<std::uint32_t>(parts)};
 }
 
-parsed_request read_body(const publish_queue& at, const numbered_label& label, std::string_view body,
-                         const arrived_parts& arrived) {
+parsed_request read_numbered_body(const publish_queue& at, const numbered_label& label, std::string_view body,
+                                  const arrived_parts& arrived) {
   if (body.empty()) {
     return publish_result{400, "The body is empty. Send the segment's bytes."};
   }
@@ -50,7 +50,8 @@ parsed_request read_body(const publish_queue& at, const numbered_label& label, s
   return put_segment(at, label.match, label.number, label.time_ms, std::string(body), arrived);
 }
 
-parsed_request read_part(const publish_queue& at, const numbered_label& label, const arrived_parts& arrived) {
+parsed_request read_numbered_part(const publish_queue& at, const numbered_label& label,
+                                  const arrived_parts& arrived) {
   if (auto refusal = refuse_container(media::identify(*arrived.parts.back().bytes))) {
     return *refusal;
   }
@@ -61,24 +62,24 @@ parsed_request read_part(const publish_queue& at, const numbered_label& label, c
 
 parsed_request read_segment(const publish_queue& at, const http::request& request,
                             const admin::path_parts& path) {
-  const auto read = read_label(request, path);
+  const auto read = read_numbered_label(request, path);
   const auto* label = std::get_if<numbered_label>(&read);
-  return label != nullptr ? read_body(at, *label, request.body, {label->planned_parts})
+  return label != nullptr ? read_numbered_body(at, *label, request.body, {label->planned_parts})
                           : std::get<publish_result>(read);
 }
 
 std::shared_ptr<http::body_sink> stream_segment(publish_queue& at, const http::request& request,
                                                 const admin::path_parts& path, const request_source& source,
                                                 operation::callback respond) {
-  const auto read = read_label(request, path);
+  const auto read = read_numbered_label(request, path);
   const auto* label = std::get_if<numbered_label>(&read);
   if (label == nullptr || label->planned_parts == 1) {
     return nullptr;
   }
-  return make_part_sink(
-      at, label->planned_parts,
-      {std::bind_front(read_part, std::cref(at), *label), std::bind_front(read_body, std::cref(at), *label)},
-      source, std::move(respond));
+  return make_part_sink(at, label->planned_parts,
+                        {std::bind_front(read_numbered_part, std::cref(at), *label),
+                         std::bind_front(read_numbered_body, std::cref(at), *label)},
+                        source, std::move(respond));
 }
 
 }  // namespace touchline::origin

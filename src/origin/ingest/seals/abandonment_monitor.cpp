@@ -9,7 +9,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 50;
+constexpr millis abandonment_check_ms = 50;
 /// Parts of over a second cannot come that often. The next of those may be this late.
 constexpr millis long_part_grace_ms = 700;
 /// Whatever durations the parts claim.
@@ -45,7 +45,7 @@ void abandonment_monitor::check_all() {
     return !entry.second.writing && !matches.at(entry.first).video().has_open();
   });
   if (!open_.empty()) {
-    next_check_.once(check_period_ms, [this] { check_all(); });
+    next_check_.once(abandonment_check_ms, [this] { check_all(); });
   }
   for (auto& [id, seen] : open_) {
     if (!seen.writing) {

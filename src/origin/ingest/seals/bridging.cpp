@@ -178,10 +178,10 @@ std::int32_t lead_for(std::int64_t overlap, const timeline_stream& stream, std::
 }
 
 /// Places the streams of one segment after those of the last.
-class placement {
+class track_placement {
  public:
-  placement(const model::seal& sealed, const segment_position& place, const match_timeline& before,
-            const match_timeline& now)
+  track_placement(const model::seal& sealed, const segment_position& place, const match_timeline& before,
+                  const match_timeline& now)
       : sealed_(sealed), place_(place), before_(before) {
     const timeline_stream* last = find_stream(before, 0, 0);
     const timeline_stream* first = find_stream(now, 0, 0);
@@ -237,7 +237,7 @@ class placement {
 void place_anew(model::seal& sealed, match_timeline& timeline, const previous_segment& previous,
                 const segment_position& place, const init_formats& formats) {
   const bool changes_format = choose_inits(sealed, timeline, formats);
-  const placement placed(sealed, place, previous.timeline(), timeline);
+  const track_placement placed(sealed, place, previous.timeline(), timeline);
   for (track_id id = 0; model::has_track(sealed, id); ++id) {
     retimings& streams = retimings_of(sealed, id);
     for (const timeline_stream& stream : timeline[id].streams()) {

@@ -11,7 +11,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis check_period_ms = 50;
+constexpr millis staged_check_ms = 50;
 
 }  // namespace
 
@@ -49,7 +49,7 @@ void staged_sealer::check_all() {
            (match == matches.end() || !encoder::has_segments_to_seal(match->second.video().encoders()));
   });
   if (!watched_.empty()) {
-    next_check_.once(check_period_ms, [this] { check_all(); });
+    next_check_.once(staged_check_ms, [this] { check_all(); });
   }
   for (auto& [id, watched] : watched_) {
     if (!watched.sealing) {
