@@ -1,5 +1,7 @@
 # Which segments a session has had
 
+This is the design of 0.7.0. [Counting from the stored set](ads-from-the-stored-set.md) has replaced it.
+
 An ad's later events count only for a viewer who has had all of it so far. Release 0.6.0 counted every tail. The hard part is that one edge cannot see what another has sent.
 
 ## Three guesses that failed

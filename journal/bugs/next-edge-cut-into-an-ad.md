@@ -14,3 +14,5 @@ An edge tells at once of an ad's segment that had been missed before, so a viewe
 
 **Tests.** `ad_failover.one_who_had_the_match_for_an_ads_start_keeps_it_at_the_next_edge` and `one_who_goes_back_to_the_start_that_it_missed…`.
 `nor_does_it_under_the_claim_of_an_edge_that_died_earlier` expected the ad's tail with no receipt, and now expects the match with none.
+
+**Undone in 0.8.0,** on purpose. What is shown [no longer depends on what a viewer has had](../ads-from-the-stored-set.md#what-is-shown), so such a viewer gets the rest of the ad, which counts for nothing.

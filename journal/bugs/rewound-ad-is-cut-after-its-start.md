@@ -7,5 +7,6 @@ Pictures that are asked for in the order 1, 0, 2 are cut likewise. Before that f
 
 **Cause.** `had_match_in` takes the ad's first segment as missed until its picture is asked for again. So the second segment's sound gets the match, and the pictures follow it.
 
-**Open.** No fix has been tried, and there is no expected failure. A miss could be ignored once this edge has sent that segment's sound as the ad, which would leave only the order 1, 0.
-The earlier fix was kept, since it also stops tails from being billed in plain use.
+**Fix.** The rule that kept the match until the next ad is gone. It also kept tails from being billed, which is now done by having ads [counted from the stored set](../ads-from-the-stored-set.md).
+
+**Test.** `house_break.a_slate_or_the_match_leaves_a_hole_that_any_edge_can_fill`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `played_from_start` refuses any ad for which this edge has sent a slate, before it looks at what the other edges have sent.
 
-**Open.** No fix has been tried. That condition also covers a slate in the sound alone, which edges do not tell each other of, so it cannot simply go.
+**Fix.** Edges no longer judge what a viewer has had. Ads are [counted from the stored set](../ads-from-the-stored-set.md), where a slate leaves a hole that any edge can fill.
 
-**Test.** `slates.known_issue_an_ad_earns_nothing_at_that_edge_though_its_start_is_fetched_again_at_another` is an expected failure, with or without [the fix to claims](dead-edge-claimed-the-cdns-segments.md).
+**Test.** `house_break.a_slate_or_the_match_leaves_a_hole_that_any_edge_can_fill`.

@@ -20,3 +20,5 @@ So does a seek into an ad as the first request after most of the session's repli
 The independent check has shown that once, and the last row once, both with its rewinding player.
 
 **Tests.** `past_break.*`, `ad_failover.the_tail_of_an_ad_earns_nothing_after_a_join_or_a_seek`, `an_ad_that_was_missed_or_sought_into…`, `a_short_skip_or_one_after_a_pause…` and `a_jump_into_an_ad_at_a_new_edge_earns_nothing`.
+
+**Closed in 0.8.0.** Ads are now [counted from the stored set](../ads-from-the-stored-set.md), so none of those skips earns. `ad_counting_test.cpp` has replaced the tests above.

@@ -101,11 +101,11 @@ std::optional<util::json> runs_json(const model::match_info& match,
   for (const sessions::impression_run& run : runs) {
     const model::advertising& all = match.choices().advertising();
     if (const auto events = ads::events_of(all, run.sponsor)) {
-      shown["ads"].push_back({{"first", run.first},
-                              {"last", run.last},
-                              {"creative", all.creatives(events->creative).name()},
-                              {"events", std::vector(ads::tracking_events.begin() + events->first,
-                                                     ads::tracking_events.begin() + events->end)}});
+      shown["ads"].push_back(
+          {{"first", run.first},
+           {"last", run.last},
+           {"creative", all.creatives(events->creative).name()},
+           {"events", std::vector(ad_events.begin() + events->first, ad_events.begin() + events->end)}});
       continue;
     }
     if (run.sponsor >= match.choices().sponsors_size()) {

@@ -9,7 +9,7 @@
 
 #include <optional>
 
-#include "model/ad_window.h"
+#include "model/ad_play.h"
 #include "model/match.pb.h"
 #include "model/types.h"
 
@@ -46,15 +46,16 @@ pod fitting_pod(const model::advertising& all, const model::ad_break& pause, con
 ad_window window_of(const model::advertising& all, const model::ad_break& pause, const pod& ads,
                     segment_number segment);
 
-/// The ad that the window begins with ends in it.
-inline bool ends_ad(const model::advertising& all, const ad_window& window) {
-  return window.first_slot + all.slots_per_segment() >= all.creatives(window.creatives.front()).slots();
+inline ad_length length_of(const model::advertising& all, creative_id creative) {
+  return {all.creatives(creative).slots(), all.slots_per_segment()};
 }
 
-/// The first segment to begin with the ad that this one's window begins with.
-inline segment_number first_segment_of(const model::advertising& all, const ad_window& window,
-                                       segment_number segment) {
-  return segment - (window.first_slot / all.slots_per_segment());
+/// Of the ad that the segment's window begins with. The segment's receipt is for that one.
+inline ad_play play_of(const model::advertising& all, const ad_window& window, segment_number segment) {
+  return {.creative = window.creatives.front(),
+          .first = segment - (window.first_slot / all.slots_per_segment()),
+          .head_slots = window.first_slot % all.slots_per_segment(),
+          .length = length_of(all, window.creatives.front())};
 }
 
 }  // namespace touchline::ads

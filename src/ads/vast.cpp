@@ -17,8 +17,8 @@ using media::xml::attribute;
 using media::xml::children;
 using media::xml::last_child;
 
-constexpr std::array<std::string_view, tracking_events.size()> vast_events{
-    "start", "firstQuartile", "midpoint", "thirdQuartile", "complete"};
+constexpr std::array<std::string_view, ad_events.size()> vast_events{"start", "firstQuartile", "midpoint",
+                                                                     "thirdQuartile", "complete"};
 
 std::string text_of(const xmlNode* node) {
   return std::string(absl::StripAsciiWhitespace(media::xml::content(node, std::string::npos)));

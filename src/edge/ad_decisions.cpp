@@ -5,7 +5,6 @@
 #include "ads/breaks.h"
 #include "model/tracks.h"
 #include "model/tunables.h"
-#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
 namespace {
@@ -225,29 +224,43 @@ bool ad_decisions::knows_pod(const session_id& session, const model::ad_break& p
   return known == nullptr || !known->forgotten;
 }
 
-void ad_decisions::note_delivery(const session_id& session, const impression& delivered) {
-  const auto found = ads::is_counter(delivered.sponsor) ? viewers_.find(session) : viewers_.end();
+std::function<void()> ad_decisions::on_storing(const session_id& session, const impression& delivered) {
+  const auto found = ad_play::of(delivered) ? viewers_.find(session) : viewers_.end();
   const auto held = found == viewers_.end() ? nullptr : found->second->match->find_or_open(delivered.segment);
   if (!held) {
-    return;
+    return nullptr;
   }
-  const model::advertising& all = found->second->advertising();
+  const viewer_ref& of = found->second;
   const model::ad_break& pause = held->sealed.ad_break();
   const choice* known = find(session, pause);
-  const model::ad_server* server = ads::server_of(all, pause);
-  auto events = ads::events_of(all, delivered.sponsor);
-  if (!events || server == nullptr || known == nullptr || !known->settled || !known->beacons ||
-      !came_in_time(known->decision, pause)) {
-    return;
+  if (ads::server_of(of->advertising(), pause) == nullptr || known == nullptr || !known->settled ||
+      !known->beacons || !came_in_time(known->decision, pause)) {
+    return nullptr;
   }
-  const auto* chosen =
-      std::ranges::find(known->chosen, std::optional(events->creative),
-                        [&](creative_id each) { return ads::creative_in(all, pause, each); });
-  const viewer_slot* slot = edge_.viewers.find(session);
-  if (chosen != known->chosen.end() &&
-      (slot == nullptr || !slot->pictures || slot->pictures->take_beacons(delivered.segment))) {
-    events->creative = *chosen;
-    known->beacons->send(describe(*found->second, *server, pause.number()), delivered.sponsor, *events);
+  // By then the viewer may have left, and its choice been forgotten.
+  return [this, of, held, chosen = known->chosen, beacons = known->beacons] {
+    const model::ad_break& played = held->sealed.ad_break();
+    edge_.sessions.take_ad_events(of->session.match, of->session.session,
+                                  {played.first_segment(), played.end_segment() - 1},
+                                  [=, this](const std::vector<impression>& events) {
+                                    send_beacons(*of, held->sealed.ad_break(), chosen, *beacons, events);
+                                  });
+  };
+}
+
+void ad_decisions::send_beacons(const viewer& of, const model::ad_break& pause, const ads::pod& chosen,
+                                pod_beacons& beacons, const std::vector<impression>& due) const {
+  const model::advertising& all = of.advertising();
+  const model::ad_server* server = ads::server_of(all, pause);
+  for (const impression& each : due) {
+    auto events = ads::events_of(all, each.sponsor);
+    const auto* named = std::ranges::find_if(chosen, [&](creative_id one) {
+      return events && ads::creative_in(all, pause, one) == events->creative;
+    });
+    if (events && server != nullptr && named != chosen.end()) {
+      events->creative = *named;
+      beacons.send(describe(of, *server, pause.number()), each.sponsor, *events);
+    }
   }
 }
 

@@ -46,8 +46,9 @@ class ad_decisions {
                                                const model::ad_break& pause) const;
   /// Whether that is sure to be the pod that the session had when the break was live.
   [[nodiscard]] bool knows_pod(const session_id& session, const model::ad_break& pause) const;
-  /// Sends the beacons of a segment that has reached the player, if it has any.
-  void note_delivery(const session_id& session, const impression& delivered);
+  /// For a segment that has reached the player. Once that is stored, the result sends the beacons that have
+  /// fallen due. It is null unless an ad server chose the ad.
+  [[nodiscard]] std::function<void()> on_storing(const session_id& session, const impression& delivered);
 
  private:
   static constexpr millis tick_ms = 100;
@@ -103,6 +104,8 @@ class ad_decisions {
   void adopt(const viewer& of, choice& known, const ad_decision& decision);
   static void wake(choice& known);
   void tick();
+  void send_beacons(const viewer& of, const model::ad_break& pause, const ads::pod& chosen,
+                    pod_beacons& beacons, const std::vector<impression>& due) const;
 
   // ad_decisions_asking.cpp
   void ask_if_due(const viewer_ref& of, segment_number number);

@@ -3,6 +3,7 @@
 #include "model/deliveries.h"
 #include "sessions/client/ad_ballots.h"
 #include "sessions/client/beacon_copies.h"
+#include "sessions/client/beacon_turns.h"
 #include "sessions/client/delegated_calls.h"
 #include "sessions/client/delivery_writer.h"
 #include "sessions/client/lease_table.h"
@@ -89,13 +90,6 @@ class edge_sessions_impl final : public edge_sessions {
   void on_sharing(std::function<void(lease_id, sharing)> handler) override {
     leases_.on_sharing(std::move(handler));
   }
-  void follow_pictures(lease_id lease, const std::shared_ptr<pictures_sent>& sent) override {
-    leases_.follow_pictures(lease, sent);
-  }
-  void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
-                      std::function<void()> on_answer) override {
-    leases_.share_pictures(lease, std::move(sent), std::move(on_answer));
-  }
   void note_fetch(lease_id lease) override { leases_.note_fetch(lease); }
   void note_waiting(lease_id lease) override { leases_.note_waiting(lease); }
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) override {
@@ -145,8 +139,9 @@ class edge_sessions_impl final : public edge_sessions {
   std::shared_ptr<void> expect_delivery(match_id match, session_id session) override {
     return deliveries_.expect(match, session);
   }
-  void note_delivery(match_id match, session_id session, impression delivered) override {
-    deliveries_.add(match, session, delivered);
+  void note_delivery(match_id match, session_id session, impression delivered,
+                     std::function<void()> on_stored) override {
+    deliveries_.add(match, session, delivered, std::move(on_stored));
   }
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done) override {
@@ -168,6 +163,10 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void fetch_beacons(const session_claims& session, beacons_id id, beacons_callback done) override {
     beacons_.fetch(session, id, std::move(done));
+  }
+  void take_ad_events(match_id match, session_id session, segment_range of_break,
+                      ad_events_callback done) override {
+    beacon_turns_.take(match, session, of_break, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
   [[nodiscard]] std::optional<bool> is_final(match_id match) const override {
@@ -203,6 +202,7 @@ class edge_sessions_impl final : public edge_sessions {
   std::mt19937_64 random_;
   ad_ballots ballots_{context_, quorum_, random_};
   beacon_copies beacons_{context_.clock, channel_, shards_, context_.view.self()};
+  beacon_turns beacon_turns_{context_.clock, quorum_};
   replica_server replicas_;
   totals_reporter reporter_;
   cluster::saved_revocations revocations_{context_.view, context_.revocations};

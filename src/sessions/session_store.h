@@ -88,6 +88,8 @@ struct ads_result {
 using ads_callback = std::function<void(const ads_result&)>;
 /// They are empty if no replica gave them.
 using beacons_callback = std::function<void(const std::string&)>;
+/// Each has a counter in the place of a sponsor, as in model/ad_play.h.
+using ad_events_callback = std::function<void(const std::vector<impression>&)>;
 
 struct end_result {
   /// From its end on, the session has no other impression and can get none, even at a replica that is silent.
@@ -122,8 +124,6 @@ struct admission_result {
   segment_ranges claimed;         // as in session_claims
 };
 
-class pictures_sent;
-
 constexpr millis lease_ms = 3000;
 
 /// A session that this machine serves. Small numbers, reused after detach().
@@ -156,12 +156,6 @@ class session_store {
   virtual void note_draw(lease_id lease, segment_number number, std::uint32_t copies) = 0;
   /// Runs whenever a replica says so of a session that is served here, which it does in every round.
   virtual void on_sharing(std::function<void(lease_id, sharing)> handler) = 0;
-  /// All later rounds keep `sent` in step with the session's other edges.
-  virtual void follow_pictures(lease_id /*lease*/, const std::shared_ptr<pictures_sent>& /*sent*/) {}
-  /// Likewise, and asks for a round at once.
-  /// `on_answer`, if there is one, runs when a read quorum has answered, which may be never.
-  virtual void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
-                              std::function<void()> on_answer) = 0;
   /// The viewer is still waiting for a late segment, so it is idle for no longer than one that watches.
   virtual void note_waiting(lease_id lease) = 0;
   /// `hung_up` says whether the viewer has closed its newest request unanswered, which counts as leaving.
@@ -205,8 +199,9 @@ class session_store {
   /// result lives, which may be longer than this store, the match's deliveries are incomplete.
   [[nodiscard]] virtual std::shared_ptr<void> expect_delivery(match_id match, session_id session) = 0;
   /// The segment has reached the player whole, with the sponsor in the picture. It is stored some seconds
-  /// later, and nothing confirms that.
-  virtual void note_delivery(match_id match, session_id session, impression delivered) = 0;
+  /// later, or after any outage, and only then does `on_stored` run.
+  virtual void note_delivery(match_id match, session_id session, impression delivered,
+                             std::function<void()> on_stored = nullptr) = 0;
   /// The session gets no more leases, and no new impression from segment `from` on. It keeps those that it
   /// has. Nothing means that no majority stored the end.
   virtual void end(match_id match, session_id session, segment_number from,
@@ -222,6 +217,9 @@ class session_store {
   virtual void store_beacons(const session_claims& session, beacons_id id, std::string beacons,
                              std::function<void()> sent) = 0;
   virtual void fetch_beacons(const session_claims& session, beacons_id id, beacons_callback done) = 0;
+  /// The ad events of that break that the session's stored set counts, and that no edge has taken before.
+  virtual void take_ad_events(match_id match, session_id session, segment_range of_break,
+                              ad_events_callback done) = 0;
   /// The viewer has left. The session can resume, but it is the first to be ended to make room.
   virtual void depart(const session_claims& session) = 0;
 

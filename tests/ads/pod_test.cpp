@@ -125,11 +125,14 @@ TEST(Tracking, EachEventCountsOnceAndNeverEarlyWhereverTheAdStarts) {
         std::vector<std::uint64_t> counts(first_ad_counter + 10);
         for (segment_number number = 0;
              const ad_window window = window_of(all, all.latest_break(), {0, 1}, number); ++number) {
-          const auto counter = counter_of(all, window);
-          if (counter && window.creatives[0] == 1) {
-            ++counts.at(*counter);
-            ASSERT_GE(4 * (window.first_slot + per_segment),
-                      (events_of(all, *counter).value().end - 1) * slots);
+          const ad_play play = ad_play::of(play_of(all, window, number).receipt_for(number)).value();
+          for (const impression& event : play.events()) {
+            if (event.segment == number && play.creative == 1) {
+              ++counts.at(event.sponsor);
+              ASSERT_EQ(play.begins_in(), before / per_segment);
+              ASSERT_GE(4 * (window.first_slot + per_segment),
+                        (events_of(all, event.sponsor).value().end - 1) * slots);
+            }
           }
         }
         ASSERT_EQ(util::dump(counts_json(all, counts)),

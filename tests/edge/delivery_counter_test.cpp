@@ -28,7 +28,7 @@ struct counting_deliveries : ::testing::Test {
   testing::fake_world world{1};
   util::scheduler& clock = world[0];
   testing::fake_session_store store{clock};
-  delivery_counter counter{clock, store, [](const session_id&, const impression&) {}};
+  delivery_counter counter{clock, store, [](const session_id&, const impression&) { return nullptr; }};
   viewer_slot viewer;
   feed::match match;
 };

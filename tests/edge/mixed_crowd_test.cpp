@@ -3,6 +3,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "support/seeds.h"
+
 namespace touchline::testing {
 namespace {
 
@@ -65,7 +67,7 @@ struct story : mixed_crowd {
 struct restless_crowd : ::testing::TestWithParam<std::uint64_t>, story {
   restless_crowd() : story(GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(seeds, restless_crowd, ::testing::Range<std::uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(seeds, restless_crowd, ::testing::ValuesIn(seeds(4)));
 
 TEST_P(restless_crowd, on_full_edges_is_never_late_when_a_site_is_lost) {
   fill();

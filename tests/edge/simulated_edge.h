@@ -56,12 +56,6 @@ class fake_session_store final : public sessions::session_store {
     return leases_.size() - 1;
   }
   void detach(sessions::lease_id) override {}
-  void share_pictures(sessions::lease_id, std::shared_ptr<sessions::pictures_sent>,
-                      std::function<void()> on_answer) override {
-    if (on_answer && replicas_answer) {
-      clock_.after(0, std::move(on_answer));
-    }
-  }
   void note_draw(sessions::lease_id, segment_number, std::uint32_t) override {}
   void on_sharing(std::function<void(sessions::lease_id, sessions::sharing)>) override {}
   void note_fetch(sessions::lease_id) override {}
@@ -95,7 +89,9 @@ class fake_session_store final : public sessions::session_store {
   }
   void acknowledge(sessions::lease_id, impression) override {}
   std::shared_ptr<void> expect_delivery(match_id, session_id) override { return expected; }
-  void note_delivery(match_id, session_id, impression shown) override { delivered.push_back(shown.segment); }
+  void note_delivery(match_id, session_id, impression shown, std::function<void()>) override {
+    delivered.push_back(shown.segment);
+  }
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}
   void change(const session_claims&, sessions::change_request, sessions::preferences_callback) override {}
   void read(const session_claims& session, sessions::preferences_callback done) override {
@@ -115,6 +111,7 @@ class fake_session_store final : public sessions::session_store {
   void settle_ads(const session_claims&, ad_opportunity, ad_decision, sessions::ads_callback) override {}
   void store_beacons(const session_claims&, beacons_id, std::string, std::function<void()>) override {}
   void fetch_beacons(const session_claims&, beacons_id, sessions::beacons_callback) override {}
+  void take_ad_events(match_id, session_id, segment_range, sessions::ad_events_callback) override {}
   void depart(const session_claims&) override {}
   [[nodiscard]] std::optional<bool> is_final(match_id) const override { return false; }
 

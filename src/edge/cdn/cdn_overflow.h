@@ -21,6 +21,8 @@ class cdn_overflow {
                std::function<std::string()> secret);
 
   [[nodiscard]] bool configured() const { return configured_; }
+  /// Every viewer who can use the CDN does, whether or not the link has room.
+  [[nodiscard]] bool carries_all() const { return configured_ && carries_all_; }
   /// Of a request for a whole segment or a playlist.
   [[nodiscard]] cdn_use use_by(const edge_context& edge, const session_request& request) const;
   /// Decides whether the answer to a request for that segment points to the CDN.

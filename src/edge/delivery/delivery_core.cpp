@@ -3,27 +3,8 @@
 #include <set>
 
 #include "placement/failover_policy.h"
-#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
-namespace {
-
-/// So that any edge can tell a session that has had no picture from one that its replicas have forgotten.
-/// Until a match's first break nobody can come into the middle of an ad, so the usual round is soon enough.
-void tell_of_join(const edge_context& edge, viewer_slot& joined, const model::advertising& all) {
-  if (all.creatives().empty()) {
-    return;
-  }
-  joined.pictures = std::make_shared<sessions::pictures_sent>(edge.clock.now_ms(), true);
-  joined.pictures->note_join();
-  if (all.has_latest_break()) {
-    edge.sessions.share_pictures(joined.lease, joined.pictures, nullptr);
-  } else {
-    edge.sessions.follow_pictures(joined.lease, joined.pictures);
-  }
-}
-
-}  // namespace
 
 delivery_core::delivery_core(const delivery_context& context)
     : clock_(context.clock),
@@ -110,9 +91,6 @@ void delivery_core::reserve(const placement::viewer_slot& viewer, bool just_join
     slot = &viewers_.take(viewer.session, just_joined);
     if (const feed::match* match = edge_.feed.find(viewer.session.match)) {
       slot->follow(*match);
-      if (just_joined) {
-        tell_of_join(edge_, *slot, match->info.choices().advertising());
-      }
     }
     slot->place.choice = viewer.choice;
   }

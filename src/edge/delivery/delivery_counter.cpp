@@ -1,8 +1,9 @@
 #include "edge/delivery/delivery_counter.h"
-#include "ads/tracking.h"
 
 #include <algorithm>
 #include <utility>
+
+#include "model/ad_play.h"
 
 namespace touchline::edge {
 namespace {
@@ -20,7 +21,7 @@ bool may_yet_close(const feed::match& match, segment_number number) {
 }  // namespace
 
 std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown) {
-  if (!request.match->info.choices().pixels() && !ads::is_counter(shown.sponsor)) {
+  if (!request.match->info.choices().pixels() && !ad_play::of(shown)) {
     return nullptr;
   }
   const session_claims& claims = request.viewer->place.session;
@@ -36,8 +37,7 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
 }
 
 void delivery_counter::count(match_id match, const session_id& session, const impression& shown) {
-  sessions_.note_delivery(match, session, shown);
-  on_delivery_(session, shown);
+  sessions_.note_delivery(match, session, shown, on_delivery_(session, shown));
 }
 
 std::uint64_t delivery_counter::note_sent(const segment_key& key, const segment_request& request,

@@ -19,7 +19,8 @@ namespace touchline::edge {
 
 class delivery_counter {
  public:
-  using listener = std::function<void(const session_id&, const impression&)>;
+  /// Returns what is to be done once that delivery has been stored, if anything.
+  using listener = std::function<std::function<void()>(const session_id&, const impression&)>;
 
   delivery_counter(util::scheduler& clock, sessions::session_store& sessions, listener on_delivery)
       : clock_(clock), sessions_(sessions), on_delivery_(std::move(on_delivery)), sweep_(clock) {}

@@ -5,7 +5,6 @@
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
-#include "sessions/model/pictures_sent.h"
 
 namespace touchline::edge {
 namespace {
@@ -24,15 +23,12 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       held_(edge.clock, [this](id which) { on_deadline(which); }),
       draining_(edge.clock, [this](id which) { check_reader(which); }),
       cache_(rendering, *this),
-      sender_(edge, load, stats, std::bind_front(&ad_decisions::note_delivery, &decisions_)),
+      sender_(edge, load, stats, std::bind_front(&ad_decisions::on_storing, &decisions_)),
       queue_(edge.clock, link, load, *this),
       spare_(edge.clock, link.window()),
       started_ms_(edge.clock.now_ms()),
       waiting_sweep_(edge.clock) {
-  waiting_sweep_.every(waiting_sweep_ms, [this] {
-    note_waiting_viewers();
-    note_old_edges();
-  });
+  waiting_sweep_.every(waiting_sweep_ms, [this] { note_waiting_viewers(); });
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
   edge_.sessions.ask_if_hung_up([this](sessions::lease_id lease) {
     const viewer_slot* viewer = edge_.viewers.find_by_lease(lease);
@@ -171,7 +167,6 @@ void segment_handler::park(segment_request request) {
   beside_burst_ += request.beside_burst ? 1 : 0;
   const millis wait_ends_ms = request.wait_ends_ms;
   viewer.newest_request = held_.park(std::move(request), wait_ends_ms);
-  follow_play(viewer.newest_request);
   advance(viewer.newest_request);
 }
 
@@ -280,9 +275,6 @@ void segment_handler::refuse_cut_off(id which) {
 void segment_handler::finish(id which) {
   segment_request request = held_.release(which);
   beside_burst_ -= request.beside_burst ? 1 : 0;
-  if (request.followed) {
-    request.viewer->pictures->request_ended(request.number);
-  }
   if (request.early) {
     early_.remove({request.match->info.id(), request.number, request.part});
   }

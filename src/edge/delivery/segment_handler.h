@@ -34,7 +34,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// At once, unless an ad server's choice for that segment must be read first.
   void when_ads_known(const session_claims& session, const feed::match& match, segment_number number,
                       std::function<void()> done);
-  /// Whether the viewer has had an ad for that segment's picture, or as far as can be told here, will have.
+  /// Whether the session's pod has an ad in that segment, unless the usual video is the CDN's, which has
+  /// none. Every edge says the same, whatever it has sent.
   [[nodiscard]] bool shows_ads(const session_claims& session, const feed::match& match,
                                segment_number number) const;
 
@@ -120,14 +121,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   void ask_for_ads(const segment_request& request, std::function<void()> done);
   /// It is in a break, and this edge has only just started, so another is likelier to have its ad.
   [[nodiscard]] bool is_too_soon_for_ads(const segment_request& request) const;
-  /// For each request that has just been parked. It may have to wait for a round.
-  void follow_play(id which);
-  [[nodiscard]] bool needs_past(const segment_request& request, const model::ad_break& pause,
-                                bool jumps) const;
-  void note_old_edges();
-  void await_past(id which, millis at_least_ms);
-  void settle_past(id which, segment_request::past_check outcome);
-  void note_ads_sent(const segment_request& request, const render::delivery& ready);
   /// Otherwise it would not decode, since only a segment's first part is sure to have a key frame.
   [[nodiscard]] bool follows_earlier_parts(const segment_request& request,
                                            const render::delivery& ready) const;
@@ -157,7 +150,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   spare_queue spare_;
   unsent_old_video old_video_{http::http_server_options().max_buffered_bytes / 4 * 3};
   millis started_ms_;
-  millis untold_pictures_until_ms_ = 0;
   util::timer waiting_sweep_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
   prometheus::Counter& without_lease_ = redirect_counter("no_lease");

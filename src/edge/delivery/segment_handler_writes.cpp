@@ -217,7 +217,6 @@ bool segment_handler::write(const delivery_queue::item& next) {
 }
 
 void segment_handler::send(id which, const render::delivery& ready) {
-  using enum segment_sender::result;
   segment_request& request = *held_.find(which);
   request.ads_failed |= ready.ads && ready.body.empty();
   request.may_earn = may_earn(request, ready);
@@ -236,13 +235,10 @@ void segment_handler::send(id which, const render::delivery& ready) {
              cache_.has_no_slate(request.key().source)) {
     refuse_blacked_out(request.reply, request.country);
     finish(which);
-  } else if (const auto result = right_ads ? sender_.send(request, ready) : no_answer; result != no_answer) {
+  } else if (right_ads && sender_.send(request, ready)) {
     if (request.in_turn && was_open) {
       request.viewer->seat.of(request.is_audio())
           .turns.take(*request.match, request.number, request.part, edge_.clock.now_ms());
-    }
-    if (result == sent) {
-      note_ads_sent(request, ready);
     }
     finish(which);
   } else {

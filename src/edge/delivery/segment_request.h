@@ -20,9 +20,6 @@ struct segment_request {
     send,          // its response is ready, and waits behind those who can still be on time
   };
 
-  /// Of the round that says which pictures its session has been sent.
-  enum class past_check : std::uint8_t { settled, awaited, unanswered };
-
   http::response_handle reply;
   viewer_slot* viewer = nullptr;
   const feed::match* match = nullptr;
@@ -46,8 +43,6 @@ struct segment_request {
   bool ads_failed = false;  // so it gets the match
   bool may_earn = true;     // a receipt
   bool head_only = false;
-  bool followed = false;  // by its viewer's `pictures`
-  past_check past = past_check::settled;
   country_code country;
   std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;

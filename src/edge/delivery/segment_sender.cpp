@@ -1,6 +1,6 @@
 #include "edge/delivery/segment_sender.h"
 
-#include "ads/tracking.h"
+#include "ads/pod.h"
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
 #include "edge/delivery/last_part.h"
@@ -114,24 +114,24 @@ segment_sender::segment_sender(const edge_context& edge, load_controller& load, 
       responses_(edge),
       deliveries_(edge.clock, edge.sessions, std::move(on_delivery)) {}
 
-segment_sender::result segment_sender::send(const segment_request& request, const render::delivery& ready) {
+bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
   const viewer_slot& viewer = *request.viewer;
   const auto seal = request.seal();
   if (ready.slate != request.needs_slate()) {
-    return result::no_answer;
+    return false;
   }
   if (refuse_missing(edge_, request, ready, seal.get())) {
-    return result::refused;
+    return true;
   }
   const millis now_ms = edge_.clock.now_ms();
   const auto chosen = edge_.sessions.leased(viewer.lease, now_ms);
   // In every track, only a lease says that the session has not ended.
   if (!chosen && (!viewer.quorum_lost || edge_.sessions.ended(viewer.lease))) {
-    return result::no_answer;
+    return false;
   }
   if (request.is_audio() && request.is_mid_stream()) {
     continue_stream(request, *seal, {.chain = ready.body}, now_ms);
-    return result::sent;
+    return true;
   }
   if (request.is_audio()) {
     http::response response = responses_.audio(viewer);
@@ -142,23 +142,23 @@ segment_sender::result segment_sender::send(const segment_request& request, cons
     load_.sound_sent();
     point_to_cdn(response, request, ready, *seal);
     respond(request, *seal, response, now_ms);
-    return result::sent;
+    return true;
   }
   const bool plain = !ready.variant;
   if (chosen && !overlay::in_catalogue(request.match->info.choices(), chosen->choice)) {
     refuse_not_current(request.reply);
-    return result::refused;
+    return true;
   }
   if ((!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) ||
       needs_redrawing(request, ready) ||
       (ready.boxes_only && !(request.by_cdn && edge_.cdn.can_point_to(seal->sealed)))) {
-    return result::no_answer;
+    return false;
   }
   if (!admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
-    return result::refused;
+    return true;
   }
   send_video(request, ready, *seal, chosen, now_ms);
-  return result::sent;
+  return true;
 }
 
 void segment_sender::send_video(const segment_request& request, const render::delivery& ready,
@@ -174,9 +174,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
              version_in_receipt(edge_, request, seal.sealed, *chosen)};
   }
   if (ready.ads) {
-    if (const auto counter = ads::counter_of(request.match->info.choices().advertising(), ready.ads)) {
-      shown = {request.number, *counter, chosen ? chosen->version : 0};
-    }
+    shown = ads::play_of(request.match->info.choices().advertising(), ready.ads, request.number)
+                .receipt_for(request.number);
   }
   if (!request.may_earn || !viewer.earns(request.number)) {
     shown.reset();

@@ -22,13 +22,8 @@ class segment_sender {
   segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats,
                  delivery_counter::listener on_delivery);
 
-  enum class result : std::uint8_t {
-    no_answer,  // the lease has lapsed or names another variant, or it needs_redrawing()
-    refused,
-    sent,
-  };
-
-  result send(const segment_request& request, const render::delivery& ready);
+  /// False if it has not answered: the lease has lapsed or names another variant, or it needs_redrawing().
+  bool send(const segment_request& request, const render::delivery& ready);
   /// For a stream whose segment has closed with the parts that it has sent.
   void end_stream(const segment_request& request);
   /// The 204 for a `wait` that has run out.

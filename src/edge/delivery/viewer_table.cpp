@@ -45,7 +45,6 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
            .lease = sessions_.attach(session, just_joined),
            .taken = true,
            .arriving = just_joined,
-           .joined_here = just_joined,
            .heard_ms = now_ms,
            .visit = {now_ms, just_joined}};
   session_text(session.session).copy(taken.session_text.data(), taken.session_text.size());

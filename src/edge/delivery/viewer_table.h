@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "edge/cdn/cdn_state.h"
-#include "edge/delivery/ads_sent.h"
 #include "edge/delivery/country_stay.h"
 #include "edge/delivery/parts_sent.h"
 #include "edge/delivery/seat.h"
@@ -35,9 +34,8 @@ struct viewer_slot {
   sessions::lease_id lease = 0;
   std::uint16_t requests = 0;  // being held; a slot that is released lasts until they are answered
   bool taken = false;
-  bool connected = false;    // until then it is only a reservation
-  bool arriving = false;     // it has just joined, and its first request is expected
-  bool joined_here = false;  // its join made this slot
+  bool connected = false;  // until then it is only a reservation
+  bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
   bool described = false;             // to the session store
   bool video_elsewhere = false;       // as set_video_elsewhere() left it
@@ -51,8 +49,6 @@ struct viewer_slot {
   std::optional<bool> can_use_cdn;    // as set_can_use_cdn() left it
   std::optional<node_id> moving_to;
   std::optional<segment_number> last_slate;
-  ads_sent ads;
-  std::shared_ptr<sessions::pictures_sent> pictures;  // null until it joins or plays a match with ads
   millis heard_ms = 0;
   millis period_ms = segment_period_ms;  // a player may be silent for this long between segments
   millis lease_wanted_ms = 0;            // 0 unless a segment is waiting for its lease

@@ -30,10 +30,14 @@ std::shared_ptr<void> delivery_writer::expect(match_id match, session_id session
           }};
 }
 
-void delivery_writer::add(match_id match, session_id session, impression delivered) {
+void delivery_writer::add(match_id match, session_id session, impression delivered,
+                          std::function<void()> on_stored) {
   const place where{session.shard, match};
   const auto [period, is_new] = this_period_.try_emplace(where);
-  insert(period->second[session_key::of(session)], delivered);
+  insert(period->second.runs[session_key::of(session)], delivered);
+  if (on_stored) {
+    period->second.on_stored.push_back(std::move(on_stored));
+  }
   if (is_new) {
     hold_mark(where);
   }
@@ -92,25 +96,28 @@ void delivery_writer::write_due() {
   for (const pending_mark& each : std::exchange(failed_marks_, {})) {
     send_mark(each);
   }
-  for (auto& [where, sessions] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
-    write(where, std::move(sessions));
+  for (auto& [where, due] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
+    write(where, std::move(due));
   }
   if (last_period_.empty() && failed_marks_.empty()) {
     timer_.stop();
   }
 }
 
-void delivery_writer::write(const place& where, runs_by_session sessions) {
+void delivery_writer::write(const place& where, unstored due) {
   wire::batch batch = batch_for(where.second);
   batch.set_from_viewers(true);
-  for (const auto& [key, runs] : sessions) {
+  for (const auto& [key, runs] : due.runs) {
     pack(*batch.mutable_records(), key,
          record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
   }
   quorum_.call(where.first, std::move(batch),
-               {.on_stored = [this, where, sent = std::move(sessions)](bool stored) {
+               {.on_stored = [this, where, sent = std::move(due)](bool stored) {
                  if (stored) {
                    release_mark(where);
+                   for (const auto& done : sent.on_stored) {
+                     done();
+                   }
                  } else {
                    write_with_next(where, sent);
                  }
@@ -118,12 +125,13 @@ void delivery_writer::write(const place& where, runs_by_session sessions) {
 }
 
 /// So an outage of any length leaves a run or two for each session, and no backlog of batches.
-void delivery_writer::write_with_next(const place& where, const runs_by_session& sessions) {
+void delivery_writer::write_with_next(const place& where, const unstored& failed) {
   const auto [next, is_new] = last_period_.try_emplace(where);
-  for (const auto& [key, runs] : sessions) {
-    run_list& kept = next->second[key];
+  for (const auto& [key, runs] : failed.runs) {
+    run_list& kept = next->second.runs[key];
     kept = united(kept, runs);
   }
+  std::ranges::copy(failed.on_stored, std::back_inserter(next->second.on_stored));
   if (!is_new) {
     release_mark(where);  // two periods have become one
   }

@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <vector>
@@ -27,7 +28,7 @@ class delivery_writer {
 
   /// As session_store::expect_delivery.
   [[nodiscard]] std::shared_ptr<void> expect(match_id match, session_id session);
-  void add(match_id match, session_id session, impression delivered);
+  void add(match_id match, session_id session, impression delivered, std::function<void()> on_stored);
 
   void hold_mark(const place& where);
   void release_mark(const place& where);
@@ -38,8 +39,11 @@ class delivery_writer {
   }
 
  private:
-  using runs_by_session = absl::flat_hash_map<session_key, run_list>;
-  using deliveries = std::map<place, runs_by_session>;
+  struct unstored {
+    absl::flat_hash_map<session_key, run_list> runs;
+    std::vector<std::function<void()>> on_stored;
+  };
+  using deliveries = std::map<place, unstored>;
   struct held_mark {
     int holds = 0;  // never 0
     std::uint64_t serial = 0;
@@ -54,8 +58,8 @@ class delivery_writer {
   void schedule();
   void end_period_at(millis at_ms);
   void write_due();
-  void write(const place& where, runs_by_session sessions);
-  void write_with_next(const place& where, const runs_by_session& sessions);
+  void write(const place& where, unstored due);
+  void write_with_next(const place& where, const unstored& failed);
 
   util::scheduler& clock_;
   quorum_client& quorum_;

@@ -86,18 +86,13 @@ void lease_table::detach(lease_id lease) {
   members[freed.place] = members.back();
   slots_[members.back()].place = freed.place;
   members.pop_back();
-  if (!freed.draws.empty() || freed.pictures) {
-    freed.in->parted.push_back({freed.key,
-                                {lease, freed.generation},
-                                freed.draws,
-                                freed.draws.empty() ? viewer_profile{} : freed.untold,
-                                std::move(freed.pictures)});
+  if (!freed.draws.empty()) {
+    freed.in->parted.push_back({freed.key, {lease, freed.generation}, freed.draws, freed.untold});
     freed.draws.clear();
   }
   freed.in->schedule->remove_session();
   freed.in.reset();
   freed.confirmed.clear();
-  freed.on_pictures.clear();
   unleased_acks_.erase(lease);
   ++freed.generation;
   free_.push_back(lease);
@@ -117,19 +112,6 @@ void lease_table::note_draw(lease_id lease, segment_number number, std::uint32_t
   } else if (draws.size() < max_draws) {
     draws.push_back({number, copies});
   }
-}
-
-void lease_table::follow_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent) {
-  slots_[lease].pictures = std::move(sent);
-}
-
-void lease_table::share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent,
-                                 std::function<void()> on_answer) {
-  follow_pictures(lease, std::move(sent));
-  if (on_answer) {
-    slots_[lease].on_pictures.push_back(std::move(on_answer));
-  }
-  renew_soon(lease);
 }
 
 void lease_table::note_waiting(lease_id lease) {

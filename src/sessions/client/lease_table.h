@@ -28,7 +28,6 @@
 #include "sessions/client/quorum_client.h"
 #include "sessions/client/round_schedule.h"
 #include "sessions/model/idle_time.h"
-#include "sessions/model/pictures_sent.h"
 #include "sessions/model/record.h"
 
 namespace touchline::sessions {
@@ -49,8 +48,6 @@ class lease_table {
   void note_fetch(lease_id lease);
   void note_draw(lease_id lease, segment_number number, std::uint32_t copies);
   void on_sharing(std::function<void(lease_id, sharing)> handler) { on_sharing_ = std::move(handler); }
-  void follow_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent);
-  void share_pictures(lease_id lease, std::shared_ptr<pictures_sent> sent, std::function<void()> on_answer);
   void note_waiting(lease_id lease);
   void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
   /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
@@ -104,7 +101,6 @@ class lease_table {
     lease_ref of;
     draw_list draws;
     viewer_profile untold;
-    std::shared_ptr<pictures_sent> pictures;
   };
   /// Who waits for those that were posted, by their place among the acknowledgements.
   using posted_acks = std::map<std::size_t, std::function<void(bool)>>;
@@ -148,10 +144,8 @@ class lease_table {
     segment_number horizon = 0;   // the highest that a round which renewed it has told the replicas
     segment_ranges announced;     // likewise, all of them
     std::uint32_t balloted_serial = 0;
-    std::shared_ptr<pictures_sent> pictures;
-    std::vector<std::function<void()>> on_pictures;  // for its next round
-    millis shared_until_ms = 0;                      // as a replica has said
-    bool urgent = false;                             // it is among its group's
+    millis shared_until_ms = 0;  // as a replica has said
+    bool urgent = false;         // it is among its group's
     bool ended = false;
     bool preferences_lost = false;
     bool described = false;
@@ -166,9 +160,6 @@ class lease_table {
     std::string records;
     std::string idle;
     wire::draw_report drawn;
-    google::protobuf::RepeatedPtrField<wire::picture_report> pictures;
-    std::map<std::size_t, picture_report> others_pictures;  // by the record's index
-    std::vector<std::function<void()>> on_pictures;
     std::vector<lease_ref> leases;
     std::vector<lease_ref> described;  // those whose records carry a profile
     std::vector<run_list> acks;        // less those that a replica has refused
@@ -222,15 +213,11 @@ class lease_table {
                   session_control told = {});
   /// Moves them to the newest record.
   static void add_draws(round& batch, draw_list& draws);
-  /// Of the newest record.
-  static void add_pictures(round& batch, pictures_sent& sent, bool still_asking);
   void send(round batch, std::function<void()> on_renewed = nullptr);
   /// Puts off `on_read` until the flush, unless that is slow.
   void await_flush(call_handlers& handlers);
   void learn(round& batch, const wire::answer& answer);
   void learn_ballots(const round& batch, const wire::answer& answer);
-  static void learn_pictures(round& batch, const wire::answer& answer);
-  void confirm_pictures(round& batch);
   void learn_sharing(const round& batch, const wire::answer& answer);
   void extend(const round& batch);
 

@@ -117,18 +117,6 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
   if (batch.sent_ms < held->shared_until_ms) {
     batch.drawn.add_held(index);
   }
-  if (held->pictures) {
-    const millis asking_ms = lease_ms + (2 * segment_ms_(batch.match));
-    add_pictures(batch, *held->pictures, held->fetched_ms > batch.sent_ms - asking_ms);
-    std::ranges::move(held->on_pictures, std::back_inserter(batch.on_pictures));
-    held->on_pictures.clear();
-  }
-}
-
-void lease_table::add_pictures(round& batch, pictures_sent& sent, bool still_asking) {
-  wire::picture_report& report = *batch.pictures.Add();
-  report.set_index(static_cast<std::uint32_t>(batch.leases.size() - 1));
-  sent.report(report, still_asking);
 }
 
 void lease_table::add_draws(round& batch, draw_list& draws) {
@@ -166,9 +154,6 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
   for (parting_draws& each : std::exchange(due->parted, {})) {
     add_record(batch, each.of, each.key, {}, {.viewer = each.untold});
     add_draws(batch, each.draws);
-    if (each.pictures) {
-      add_pictures(batch, *each.pictures, false);
-    }
   }
   if (now_ms - due->renewed_ms >= lease_ms) {
     metrics().lapsed_rounds.Increment();
@@ -219,13 +204,11 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   }
   batch.drawn.set_serial(++draw_reports_);
   *request.mutable_drawn() = std::move(batch.drawn);
-  *request.mutable_pictures() = batch.pictures;
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
   call_handlers handlers{.on_answer =
                              [this, sent](const wire::answer& answer) {
                                learn(*sent, answer);
-                               learn_pictures(*sent, answer);
                                learn_sharing(*sent, answer);
                              },
                          .timeout_ms = lease_ms};
@@ -237,7 +220,6 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
       relayed_ends_.erase(sent->shard);
       extend(*sent);
       send_deferred(*sent);
-      confirm_pictures(*sent);
     }
   };
   if (!sent->acks.empty()) {
@@ -329,24 +311,6 @@ void lease_table::learn_ballots(const round& batch, const wire::answer& answer) 
     if (slot* held = resolve(batch.leases[index])) {
       held->balloted_serial = std::max(held->balloted_serial, answer.ad_serials(index));
     }
-  }
-}
-
-void lease_table::learn_pictures(round& batch, const wire::answer& answer) {
-  for (const wire::picture_report& each : answer.pictures()) {
-    batch.others_pictures[each.index()].add(picture_report::from(each));
-  }
-}
-
-void lease_table::confirm_pictures(round& batch) {
-  for (const wire::picture_report& told : batch.pictures) {
-    if (const slot* held = resolve(batch.leases[told.index()])) {
-      const auto others = batch.others_pictures.extract(told.index());
-      held->pictures->confirm(told, others ? std::optional(others.mapped()) : std::nullopt);
-    }
-  }
-  for (const auto& on_answer : std::exchange(batch.on_pictures, {})) {
-    on_answer();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <limits>
 #include <tuple>
 
+#include "sessions/model/counting.h"
 #include "sessions/model/segment_ranges.h"
 #include "util/assert.h"
 
@@ -105,12 +106,12 @@ run_list runs_without(std::span<const run> runs, std::span<const run> others) {
 }
 
 segment_ranges earned_by(const record& session) {
-  return ranges_of(united(session.runs, session.control->delivered));
+  return ranges_of(received_by(session));
 }
 
 std::vector<impression_run> runs_by_sponsor(std::span<const run> runs) {
   std::vector<impression_run> joined;
-  for (const run& each : runs) {
+  for (const run& each : counted(runs)) {
     if (!joined.empty() && joined.back().last + 1 == each.first && joined.back().sponsor == each.sponsor) {
       joined.back().last = each.last;
     } else {

@@ -70,7 +70,7 @@ run_list runs_before(std::span<const run> runs, segment_number end);
 run_list runs_without(std::span<const run> runs, std::span<const run> others);
 /// The segments that were acknowledged or delivered.
 segment_ranges earned_by(const record& session);
-/// Joins the runs that differ only in version.
+/// What the runs count for (counting.h), joined where they differ only in version.
 std::vector<impression_run> runs_by_sponsor(std::span<const run> runs);
 
 }  // namespace touchline::sessions

@@ -17,6 +17,7 @@ struct run {
   std::uint16_t sponsor = 0;
 
   static run of(const impression& seen) { return {seen.segment, seen.segment, seen.version, seen.sponsor}; }
+  [[nodiscard]] impression start() const { return {first, sponsor, version}; }
   [[nodiscard]] std::uint64_t length() const { return std::uint64_t{last} - first + 1; }
   bool operator==(const run&) const = default;
 };

@@ -73,6 +73,9 @@ session_control merged(session_control a, const session_control& b) {
   if (!b.announced.empty()) {
     add_ranges(a.announced, b.announced);
   }
+  if (!b.reported.empty()) {
+    add_ranges(a.reported, b.reported);
+  }
   a.viewer = merged(a.viewer, b.viewer);
   a.ads = std::max(a.ads, b.ads);
   // A promise that has been kept is dropped, so that the record is again one that 0.6.0 holds whole.
@@ -114,6 +117,7 @@ std::string encode(const session_control& control) {
   message.set_promised_ballot(control.promised_ballot);
   message.set_ad_readers(control.ad_readers);
   write_ranges(control.announced, *message.mutable_announced());
+  write_ranges(control.reported, *message.mutable_reported());
   return message.SerializeAsString();
 }
 
@@ -135,6 +139,7 @@ bool decode(std::string_view bytes, session_control& out) {
   out.promised_ballot = message.promised_ballot();
   out.ad_readers = message.ad_readers();
   out.announced = read_ranges(message.announced());
+  out.reported = read_ranges(message.reported());
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
          decode_runs(message.billed().runs(), out.billed.runs);

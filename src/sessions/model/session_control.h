@@ -64,13 +64,14 @@ struct session_control {
   std::int64_t promised_ballot = 0;  // 0 unless it is above the decision's
   std::uint32_t ad_readers = 0;
   segment_ranges announced;  // see receipt_horizon.h
+  segment_ranges reported;   // the ad events in these segments have had their beacons
 
   [[nodiscard]] std::int64_t highest_ballot() const { return std::max(ads.ballot, promised_ballot); }
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
            ads == ad_decision{} && promised_ballot == 0 && ad_readers == 0 && announced.empty() &&
-           viewer.empty();
+           reported.empty() && viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

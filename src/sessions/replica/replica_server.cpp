@@ -38,6 +38,8 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
   } else if (batch.query() == wire::stretch_counts || batch.query() == wire::delivery_counts) {
     contents.count_stretches(batch, answer);
     answer.set_as_of_ms(date());
+  } else if (batch.query() == wire::break_records) {
+    answer.set_records(contents.pack_breaks(batch));
   } else if (batch.query() == wire::all_runs) {
     contents.list_runs(batch.bill(), batch.first_bucket(), answer);
   } else if (batch.query() == wire::audience_page) {
@@ -235,7 +237,6 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   answer.set_emptied_mark(partitions_.emptied_mark(request.shard()));
   presence_.observe(request.shard(), batch, answer);
   copies_.observe(request.shard(), batch, answer);
-  pictures_.observe(batch, answer);
   if (batch.from_viewers() && !counts) {
     return;  // it may have missed an end, and repair brings whatever the others take
   }

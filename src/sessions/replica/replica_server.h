@@ -6,7 +6,6 @@
 #include <map>
 
 #include "sessions/replica/copy_counter.h"
-#include "sessions/replica/picture_log.h"
 #include "sessions/replica/presence_log.h"
 #include "sessions/replica/shard_replica.h"
 #include "sessions/storage/beacon_store.h"
@@ -65,7 +64,6 @@ class replica_server {
   std::uint64_t incarnation_;
   presence_log presence_{context_.clock};
   copy_counter copies_{context_.clock};
-  picture_log pictures_{context_.clock};
   std::map<shard_id, shard_replica> replicas_;
   std::function<millis(shard_id)> date_of_;
   std::function<void(shard_id)> on_loss_;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <numeric>
 
 #include "sessions/model/audience_codec.h"
+#include "sessions/model/counting.h"
 #include "sessions/model/record_codec.h"
+#include "sessions/model/segment_ranges.h"
 #include "util/assert.h"
 #include "util/bytes.h"
 
@@ -96,7 +99,7 @@ bool loses_deliveries(std::span<const run> given, const record& held) {
   if (given.empty() || given.back().last < held.control.ended_from()) {
     return false;
   }
-  return !runs_without(given, united(held.runs, held.control->delivered)).empty();
+  return !runs_without(given, received_by(held)).empty();
 }
 
 /// Runs come in order, so most are in the same stretch as the one before.
@@ -276,9 +279,7 @@ bool partition::merge_runs(const session_key& key, run_list& held, const run_lis
   } else if (replacement = united(held, given); replacement == held) {
     return false;
   }
-  for (const run& each : std::span(held).subspan(kept)) {
-    account(key, each, -1);
-  }
+  account(key, held, kept, -1);
   if (replacement.empty()) {
     for (const run& each : given) {
       append(held, each);
@@ -288,20 +289,22 @@ bool partition::merge_runs(const session_key& key, run_list& held, const run_lis
     TOUCHLINE_ASSERT(length_of(replacement) >= length_of(held) && is_canonical(replacement));
     held = std::move(replacement);
   }
-  for (const run& each : std::span(held).subspan(kept)) {
-    account(key, each, 1);
-  }
+  account(key, held, kept, 1);
   return true;
 }
 
-void partition::account(const session_key& key, const run& counted, int sign) {
-  if (counted.sponsor >= by_sponsor_.size()) {
-    by_sponsor_.resize(counted.sponsor + 1);
-  }
-  TOUCHLINE_ASSERT(sign > 0 || by_sponsor_[counted.sponsor] >= counted.length());
+void partition::account(const session_key& key, std::span<const run> runs, std::size_t from, int sign) {
   const auto factor = static_cast<std::uint64_t>(sign);
-  by_sponsor_[counted.sponsor] += factor * counted.length();
-  digests_[bucket_of(key)] += factor * digest_of(key, counted);
+  for (const run& each : runs.subspan(from)) {
+    digests_[bucket_of(key)] += factor * digest_of(key, each);
+  }
+  for (const run& each : counted(runs, from)) {
+    if (each.sponsor >= by_sponsor_.size()) {
+      by_sponsor_.resize(each.sponsor + 1);
+    }
+    TOUCHLINE_ASSERT(sign > 0 || by_sponsor_[each.sponsor] >= each.length());
+    by_sponsor_[each.sponsor] += factor * each.length();
+  }
 }
 
 const record* partition::find(const session_key& key) const {
@@ -348,6 +351,22 @@ std::string partition::pack_named(std::string_view records) const {
       }
     } else if (const record* held = find(reader.key())) {
       pack(packed, reader.key(), *held);
+    }
+  }
+  return packed;
+}
+
+std::string partition::pack_breaks(const wire::batch& asked) const {
+  run_list outside{{0, std::numeric_limits<segment_number>::max()}};
+  for (const segment_range& each : read_ranges(asked.of_break())) {
+    outside = runs_without(outside, run_list{{each.first, each.last}});
+  }
+  std::string packed;
+  for (record_reader reader(asked.records()); reader.next();) {
+    if (const record* held = find(reader.key())) {
+      pack(packed, reader.key(),
+           record{.runs = runs_without(received_by(*held), outside),
+                  .control = control_ref({.reported = held->control->reported})});
     }
   }
   return packed;
@@ -414,23 +433,19 @@ void partition::list_audience(const wire::batch& asked, wire::answer& out) const
 
 void partition::count_stretches(const wire::batch& asked, wire::answer& out) const {
   const bool deliveries = asked.query() == wire::delivery_counts;
-  sparse_stretches counted;
-  const auto count = [&counted](std::span<const run> runs) {
-    for (const run& each : runs) {
-      add_to_stretches(each, counted);
-    }
-  };
+  sparse_stretches sums;
   std::size_t bucket = asked.first_bucket();
   for (std::size_t runs = 0; bucket < bucket_count && (runs < count_page_runs || !asked.counts_in_pages());
        ++bucket) {
     for (const auto& [key, held] : buckets_[bucket]) {
-      deliveries ? count(runs_without(held.control->delivered, held.runs))
-                 : count(held.runs_in(asked.bill()));
+      for (const run& each : deliveries ? counted_by_delivery(held) : counted(held.runs_in(asked.bill()))) {
+        add_to_stretches(each, sums);
+      }
       runs += held.runs.size() + held.control->delivered.size();
     }
     out.set_digest(out.digest() + digests_[bucket]);
   }
-  counted.write_to(out);
+  sums.write_to(out);
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));
   out.set_deliveries_unstored(std::ranges::any_of(marks_, [](const auto& each) {
     const auto* mark = std::get_if<delivery_mark>(&each.second);

@@ -57,6 +57,8 @@ class partition {
 
   /// What is held for the sessions and members that `records` name.
   [[nodiscard]] std::string pack_named(std::string_view records) const;
+  /// Answers a break_records query.
+  [[nodiscard]] std::string pack_breaks(const wire::batch& asked) const;
   void pack_bucket(std::size_t bucket, std::string& out) const;
   [[nodiscard]] std::string pack_all() const;
   /// True for 0, which stands for the runs as they are now.
@@ -82,8 +84,8 @@ class partition {
                            bool receipts_closed, wire::answer& answer);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
-  /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.
-  void account(const session_key& key, const run& counted, int sign);
+  /// For the runs from index `from` on. `sign` is 1 as they enter the partition, and -1 as they leave it.
+  void account(const session_key& key, std::span<const run> runs, std::size_t from, int sign);
 
   // By node, since a flat table of records this large is a third empty, and leaves holes as it grows.
   std::array<absl::node_hash_map<session_key, record>, bucket_count> buckets_;

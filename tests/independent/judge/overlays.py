@@ -6,7 +6,7 @@ from typing import Callable, Iterator
 
 from .. import media
 from ..record import Spell, Json
-from . import ads, members, parts
+from . import members, parts
 from .history import Delivery, Finding, History, Match, Stored, Viewer
 
 _INCIDENTS = ("goal", "card", "retract")
@@ -58,7 +58,7 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
     completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
     if delivery.ads:
         earns = delivery.part is None and not viewer.match.may_have_forgotten_pod(delivery)
-        if not overlay["plain"] or earns and not own.get("receipt") and not ads.is_tail(viewer, delivery):
+        if not overlay["plain"] or earns and not own.get("receipt"):
             yield Finding("bytes.plain_or_not", f"{where} is an ad with an overlay, or with no receipt")
     elif overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
         personal.append(own.get("receipt") is not None)

@@ -103,52 +103,39 @@ class Planted(Planting):
         self.run_break("boots", "cola", "boots")
         self.finds("ads.pod_changes")
 
-    def test_an_ads_rest_has_a_receipt_only_for_a_viewer_who_began_it(self) -> None:
-        def half(number: int, earns: bool) -> str:
+    def test_an_ads_rest_has_a_receipt_and_counts_only_for_a_viewer_who_began_it(self) -> None:
+        def half(number: int, earns: bool = True) -> str:
             own = {"ads": ["boots"]} | ({} if earns else {"receipt": None})
             return served(number, own=own, overlay={"plain": True}, rounds=1, without=_PERSONAL)
 
-        for first, began, earns, again, expected in (
-            (5, False, False, True, {"bytes.plain_or_not"}),
-            (4, True, False, True, {"bytes.plain_or_not"}),
-            (4, True, True, False, {"bytes.plain_or_not"}),
-            (4, True, True, True, set[str]()),
-            (4, False, False, False, set[str]()),
-            (4, False, True, False, {"ads.tail_earns"}),
+        rules = {"bytes.plain_or_not", "ads.invented", "ads.lost"}
+        for began, earns, completed, expected in (
+            (True, True, 1, set[str]()),
+            (True, True, 0, {"ads.lost"}),
+            (False, True, 0, set[str]()),
+            (False, True, 1, {"ads.invented"}),
+            (False, False, 0, {"bytes.plain_or_not"}),
         ):
             self.setUp()
             self.run_break("boots")
-            span = {"first_segment": first, "end_segment": 6}
+            span = {"first_segment": 4, "end_segment": 6}
             self.record.add("operator", "POST", f"{MATCH}/breaks", 1, 201, body=span)
             if began:
-                self.record.gets[4].body = half(4, True)
+                self.record.gets[4].body = half(4)
             self.record.gets[5].body = half(5, earns)
-            self.serves_aside(12_100, 5, half(5, again))
+            events = dict.fromkeys(("start", "first_quartile"), int(began))
+            events |= dict.fromkeys(("third_quartile", "complete"), completed)
+            self.record.totals.body = json.dumps(totals(24_000) | {"ads": {"boots": events}})
             history = History(self.record.entries)
-            broken = {finding.rule for rules in (overlays, ads) for finding in rules.judge(history)}
-            self.assertEqual(
-                broken & {"bytes.plain_or_not", "ads.tail_earns"}, expected, (first, began, earns)
-            )
+            broken = {finding.rule for judged in (overlays, ads) for finding in judged.judge(history)}
+            self.assertEqual(broken & rules, expected, (began, earns, completed))
 
-    def test_only_a_viewer_who_has_missed_some_of_an_ad_keeps_the_match(self) -> None:
-        for first, missing in ((4, 1), (3, 2)):  # Segment 5 ends an ad, or begins the next.
-            self.setUp()
-            self.run_break()
-            span = {"first_segment": first, "end_segment": 6}
-            self.record.add("operator", "POST", f"{MATCH}/breaks", 1, 201, body=span)
-            broken = [finding.rule for finding in ads.judge(History(self.record.entries))]
-            self.assertEqual(broken.count("ads.missing"), missing)
-
-    def test_a_slate_is_no_reason_to_keep_the_match(self) -> None:
+    def test_the_match_for_some_of_an_ad_is_no_reason_to_keep_it(self) -> None:
         self.run_break()
-        self.record.add(
-            "operator", "POST", f"{MATCH}/breaks", 1, 201, body={"first_segment": 4, "end_segment": 6}
-        )
-        history = History(self.record.entries)
-        [slate] = history.matches["cup"].copies[4]
-        slate.is_slate = True
-        [missing] = (finding for finding in ads.judge(history) if finding.rule == "ads.missing")
-        self.assertIn(f"/{slate.number + 1}.m4s", missing.detail)
+        span = {"first_segment": 4, "end_segment": 6}
+        self.record.add("operator", "POST", f"{MATCH}/breaks", 1, 201, body=span)
+        broken = [finding.rule for finding in ads.judge(History(self.record.entries))]
+        self.assertEqual(broken.count("ads.missing"), 2)
 
     def test_only_a_viewer_of_the_cdn_may_get_the_plain_match_in_a_break(self) -> None:
         for has_used_cdn in (False, True):

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "ads/pod.h"
-#include "ads/tracking.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -195,7 +194,6 @@ void response_checker::check_response(const response_record& response) {
   const wire::segment& published = *facts_.segment(response.number);
   const std::uint32_t second = facts_.second(response.received_ms);
   results_.add(count::answers, second);
-  response.who->played_from = response.sought.value_or(response.who->played_from.value_or(response.number));
   if (response.number != response.who->next) {
     report_violation(response,
                      {topic::sequence, fmt::format("the viewer's next number was {}", response.who->next)});
@@ -284,13 +282,9 @@ std::optional<violation> response_checker::check_in_break(const response_record&
     return violation{topic::bytes, fmt::format("it has {} in place of {}", is_ad ? response.ads : "the match",
                                                due ? names_of(due) : "the match")};
   }
-  const bool has_event = is_ad && ads::counter_of(facts_.advertising(), due);
-  // The tail of an ad that it did not begin earns nothing, unless the edge cannot tell that from a failover.
-  const bool began = has_event && response.who->played_from <=
-                                      ads::first_segment_of(facts_.advertising(), due, response.number);
-  if (response.has_receipt ? !has_event : began) {
-    return violation{topic::impressions, response.has_receipt ? "it has a receipt, but no event of its ad"
-                                                              : "it has an event of its ad, but no receipt"};
+  if (response.has_receipt != is_ad) {
+    return violation{topic::impressions,
+                     is_ad ? "it has an ad, but no receipt" : "it has a receipt, but not its ad"};
   }
   return is_ad ? tracks_.check_ads(*response.overlay, due, response.chosen_by_edge, published) : std::nullopt;
 }
@@ -298,8 +292,11 @@ std::optional<violation> response_checker::check_in_break(const response_record&
 void response_checker::count_ad_events() {
   for (const auto& [who, number] : std::exchange(ad_receipts_, {})) {
     const ad_window due = ads_due(facts_, who->session, number);
-    if (const auto counter = due ? ads::counter_of(facts_.advertising(), due) : std::nullopt) {
-      results_.add(count::ad_events, *counter);
+    if (due) {
+      for (const std::uint16_t counter :
+           acknowledged_ads_[who].add(ads::play_of(facts_.advertising(), due, number), number)) {
+        results_.add(count::ad_events, counter);
+      }
     }
   }
 }

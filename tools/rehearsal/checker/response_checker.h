@@ -10,6 +10,7 @@
 
 #include "model/types.h"
 #include "player/viewer_observer.h"
+#include "rehearsal/checker/acknowledged_ads.h"
 #include "rehearsal/checker/latency_checker.h"
 #include "rehearsal/checker/track_checker.h"
 
@@ -76,6 +77,7 @@ class response_checker {
   latency_checker latency_;
   std::deque<response_record> waiting_;
   std::vector<std::pair<const viewer_record*, segment_number>> ad_receipts_;
+  absl::flat_hash_map<const viewer_record*, acknowledged_ads> acknowledged_ads_;
   absl::flat_hash_map<segment_number, std::uint64_t> feed_seqs_;
   std::vector<wire::overlay_seen> overlays_seen_;
 };

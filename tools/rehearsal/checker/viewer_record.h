@@ -59,7 +59,6 @@ struct viewer_record {
 
   // As of the last answer that was checked.
   segment_number next = 0;
-  std::optional<segment_number> played_from;  // its join or its last seek
   node_index node = unknown_node;
   millis last_response_ms = 0;  // 0 before the first
   millis displaced_ms = 0;      // when a fault last moved it

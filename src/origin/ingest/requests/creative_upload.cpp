@@ -144,11 +144,11 @@ class creative_upload final : public operation {
     for (const model::creative& each : all.creatives()) {
       bytes += each.bytes();
     }
-    if (bytes > max_encoded_bytes || all.creatives_size() > ads::max_creatives) {
+    if (bytes > max_encoded_bytes || all.creatives_size() > max_creatives) {
       return publish_result{
           409,
           fmt::format("A match takes {} uploads of creatives in all, and holds {} MiB of them, once encoded.",
-                      ads::max_creatives, max_encoded_bytes >> 20)};
+                      max_creatives, max_encoded_bytes >> 20)};
     }
     choices.set_revision(choices.revision() + 1);
     attempted_ = {replaces ? 200 : 201, util::dump(ads::creative_json(all, added))};

@@ -1,0 +1,318 @@
+// What ads count for, and when their beacons go, with real edges and replicas.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "ads/pod.h"
+#include "ads/tracking.h"
+#include "edge/match_with_ads.h"
+#include "sessions/edge_sessions.h"
+#include "support/seeds.h"
+
+namespace touchline::testing {
+namespace {
+
+using ad_counts = std::map<std::string, std::uint64_t>;  // by "creative event". None is 0.
+using segment_set = std::set<segment_number>;
+
+ad_counts named_counts(const model::advertising& all, const std::vector<std::uint64_t>& by_counter) {
+  ad_counts named;
+  const util::json shown = ads::counts_json(all, by_counter);
+  for (const auto& [creative, events] : shown.items()) {
+    for (const auto& [event, count] : events.items()) {
+      if (count > 0) {
+        named[fmt::format("{} {}", creative, event)] = count;
+      }
+    }
+  }
+  return named;
+}
+
+/// A viewer of one break, which remembers what it was sent and what it has had confirmed.
+struct ad_watcher : match_with_ads {
+  using match_with_ads::match_with_ads;
+
+  void open_break() {
+    begin_break();
+    first = next;
+  }
+
+  /// With no receipt for the ledger unless it `acknowledges`.
+  void play(node_id at, segment_number into, bool acknowledges = true) {
+    const simulated_connection::answer got = get(at, first + into, "wait=20000");
+    if (const auto receipt = receipt_in(at, got.viewer_box); receipt && !ad_in(got.viewer_box).empty()) {
+      delivered.insert(into);
+      if (acknowledges) {
+        unposted.push_back(*receipt);
+      }
+    }
+  }
+  void play_all(node_id at, std::initializer_list<segment_number> segments, bool acknowledges = true) {
+    for (const segment_number into : segments) {
+      play(at, into, acknowledges);
+      post(at);
+    }
+  }
+
+  /// Those that are not confirmed are kept for the next time.
+  void post(node_id at) {
+    std::optional<sessions::receipts_result> result;
+    cluster.edges[at].core.context().sessions.record(session(), unposted,
+                                                     [&result](const auto& given) { result = given; });
+    cluster.world.run_until([&] { return result.has_value(); }, 10'000);
+    for (const impression& each : result.value().confirmed) {
+      acknowledged.insert(each.segment - first);
+      unposted.clear();
+    }
+  }
+
+  ad_counts totals() {
+    cluster.world.run_for(storing_ms);
+    return named_counts(advertising(), cluster.totals().value().by_sponsor);
+  }
+  ad_counts deliveries(node_id at) {
+    std::optional<sessions::delivery_totals> found;
+    dynamic_cast<sessions::edge_sessions&>(cluster.edges[at].core.context().sessions)
+        .impressions()
+        .deliveries_of(simulated_cluster::match, [&found](auto given) { found = std::move(given); });
+    cluster.world.run_until([&] { return found.has_value(); }, 10'000);
+    return named_counts(advertising(), found.value().by_sponsor);
+  }
+
+  std::optional<impression> receipt_in(node_id at, const std::string& box) {
+    constexpr std::string_view key = R"("receipt":")";
+    const std::size_t found = box.find(key);
+    const std::string rest = found == std::string::npos ? "" : box.substr(found + key.size());
+    return cluster.edges[at].core.context().signer.read_receipt(session().session,
+                                                                rest.substr(0, rest.find('"')));
+  }
+
+  segment_number first = 0;
+  segment_set delivered;  // these two are counted from `first`
+  segment_set acknowledged;
+  std::vector<impression> unposted;
+};
+
+/// The plain model. It lays the pod out second by second, with two seconds to a segment, and for each event
+/// looks at every second of the ad up to it.
+ad_counts modelled(const model::advertising& all, const ads::pod& pod, const segment_set& held) {
+  ad_counts earned;
+  std::uint32_t start = 0;
+  for (const creative_id creative : pod) {
+    const std::uint32_t seconds = all.creatives(creative).slots();
+    for (std::uint32_t quarters = 0; quarters <= 4; ++quarters) {
+      // An event is at that many whole segments from the first that begins in the ad. One that would be in
+      // the last two seconds or so is at its end.
+      const std::uint32_t segments_in = quarters * seconds / 4 / 2;
+      const std::uint32_t at =
+          segments_in + 1 >= seconds / 2 ? start + seconds - 1 : start + (start % 2) + (2 * segments_in);
+      bool whole = true;
+      for (std::uint32_t second = start; second <= at; ++second) {
+        whole = whole && held.contains(second / 2);
+      }
+      if (whole) {
+        earned[fmt::format("{} {}", all.creatives(creative).name(), ad_events.at(quarters))] = 1;
+      }
+    }
+    start += seconds;
+  }
+  return earned;
+}
+
+class ad_counting : public ::testing::TestWithParam<std::uint64_t> {};
+
+/// The viewer joins before the break or in it. It skips, goes back, pauses, loses receipts, sends others late
+/// and changes edge at random, and up to two of its edges die.
+TEST_P(ad_counting, totals_and_deliveries_are_what_a_plain_model_says) {
+  ad_watcher viewer(GetParam());
+  fake_world& world = viewer.cluster.world;
+  const auto one_in = [&world](millis many) { return world.between(1, many) == 1; };
+  for (creative_id creative = 0; creative < 3; ++creative) {
+    viewer.set_slots(creative, static_cast<std::uint32_t>(world.between(2, creative == 0 ? 16 : 7)));
+  }
+  viewer.put_plan(R"({"ads":[{"creative":"a"},{"creative":"b"},{"creative":"house"}]})");
+  viewer.open_break();
+  auto into = static_cast<segment_number>(one_in(3) ? world.between(1, 3) : 0);
+  if (into > 0) {
+    world.run_for(into * segment_period_ms);
+    viewer.join(0, 300);
+  }
+  std::vector<node_id> alive{0, 1, 2, 3, 4, 5};
+  node_id at = 0;
+  bool deliveries_lost = false;
+  for (; into < ad_segments; ++into) {
+    into = one_in(10)
+               ? static_cast<segment_number>(world.between(0, std::min<millis>(into + 2, ad_segments - 1)))
+               : into;
+    viewer.play(at, into, !one_in(12));
+    if (!one_in(3)) {
+      viewer.post(at);
+    }
+    world.run_for(std::array<millis, 4>{0, 200, 2000, storing_ms}.at(world.between(0, 3)));
+    if (alive.size() > ad_edges - 2 && one_in(10)) {
+      const bool stores_first = one_in(2);
+      world.run_for(stores_first ? storing_ms : 0);
+      deliveries_lost |= !stores_first;
+      viewer.cluster.silence(at);
+      std::erase(alive, at);
+    }
+    if (std::ranges::count(alive, at) == 0 || one_in(3)) {
+      at = alive.at(world.between(0, std::ssize(alive) - 1));
+    }
+  }
+  viewer.post(at);
+  ASSERT_THAT(viewer.unposted, ::testing::IsEmpty());
+
+  const model::advertising& all = viewer.advertising();
+  const ads::pod pod = ads::planned_pod(all, all.latest_break(), viewer.session());
+  const ad_counts billed = modelled(all, pod, viewer.acknowledged);
+  world.run_for(20'000);  // for another replica to take over the totals
+  EXPECT_EQ(viewer.totals(), billed);
+  ad_counts only_delivered = modelled(all, pod, viewer.delivered);
+  std::erase_if(only_delivered, [&](const auto& each) { return billed.contains(each.first); });
+  if (deliveries_lost) {
+    EXPECT_THAT(viewer.deliveries(at), ::testing::IsSubsetOf(only_delivered));
+  } else {
+    EXPECT_EQ(viewer.deliveries(at), only_delivered);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(seeds, ad_counting, ::testing::ValuesIn(seeds(30)));
+
+struct house_break : ::testing::Test, ad_watcher {
+  house_break() : ad_watcher(1, 5) {
+    put_plan(R"({"ads":[{"creative":"house"}]})");
+    open_break();
+  }
+
+  const ad_counts whole_ad{{"house start", 1},
+                           {"house first_quartile", 1},
+                           {"house midpoint", 1},
+                           {"house third_quartile", 1},
+                           {"house complete", 1}};
+};
+
+TEST_F(house_break, a_tail_is_shown_and_counts_only_once_the_viewer_has_gone_back) {
+  play_all(0, {1, 2, 3, 4, 5, 6, 7});
+  EXPECT_EQ(delivered.size(), 7);
+  EXPECT_EQ(totals(), ad_counts());
+  EXPECT_EQ(deliveries(0), ad_counts());
+  play_all(1, {0});
+  EXPECT_EQ(totals(), whole_ad);
+}
+
+TEST_F(house_break, one_unacknowledged_segment_moves_the_later_events_to_the_deliveries) {
+  play_all(0, {0, 1, 2});
+  play_all(0, {3}, false);
+  play_all(0, {4, 5, 6, 7});
+  EXPECT_EQ(totals(), (ad_counts{{"house start", 1}, {"house first_quartile", 1}}));
+  EXPECT_EQ(deliveries(0),
+            (ad_counts{{"house midpoint", 1}, {"house third_quartile", 1}, {"house complete", 1}}));
+}
+
+TEST_F(house_break, a_slate_or_the_match_leaves_a_hole_that_any_edge_can_fill) {
+  model::catalogue& choices = *cluster.edges[0].feed.match(simulated_cluster::match).info.mutable_choices();
+  choices.mutable_rights()->add_countries("US");
+  ASSERT_THAT(get_track(0, {{'U', 'S'}}).headers, ::testing::HasSubstr("Blackout"));
+  choices.clear_rights();
+  play_all(5, {1});  // it lacks the ad
+  play_all(0, {2, 3, 4, 5, 6, 7});
+  EXPECT_THAT(delivered, ::testing::ElementsAre(2, 3, 4, 5, 6, 7));
+  EXPECT_EQ(totals(), ad_counts());
+  play_all(1, {0});
+  play_all(0, {1});
+  EXPECT_EQ(totals(), whole_ad);
+}
+
+TEST_F(house_break, a_head_request_delivers_nothing) {
+  for (int into = 0; into < ad_segments; ++into, ++next) {
+    ASSERT_EQ(get_track(0, {}, true).status, 200);
+  }
+  EXPECT_EQ(totals(), ad_counts());
+  EXPECT_EQ(deliveries(0), ad_counts());
+}
+
+/// Such a receipt names its event, and its edge had decided that it counts.
+TEST_F(house_break, an_earlier_releases_receipt_counts_as_it_did_and_never_twice) {
+  const auto old_receipt = [this](segment_number into, int event) {
+    return impression{first + into, static_cast<std::uint16_t>(first_ad_counter + (2 * 5) + event)};
+  };
+  cluster.world.run_for(ad_segments * segment_period_ms);
+  unposted = {old_receipt(4, 2)};
+  post(0);
+  play_all(0, {4, 6});
+  EXPECT_EQ(totals(), (ad_counts{{"house midpoint", 1}}));
+  play_all(0, {0, 1, 2, 3, 5, 7});
+  unposted = {old_receipt(0, 0), old_receipt(7, 4)};
+  post(0);
+  EXPECT_EQ(totals(), whole_ad);
+}
+
+struct served_break : ::testing::Test, ad_watcher {
+  served_break() : ad_watcher(1) {
+    tracked = {"start", "firstQuartile", "midpoint", "thirdQuartile", "complete"};
+    watch(0);
+    watch(0);
+    open_break();
+  }
+
+  /// Since it was last asked.
+  std::multiset<std::string> events_reported() {
+    cluster.world.run_for(storing_ms);
+    std::multiset<std::string> events;
+    for (const std::string& url : std::exchange(beacons, {})) {
+      events.insert(url.substr(url.rfind('/') + 1));
+    }
+    return events;
+  }
+  [[nodiscard]] std::multiset<std::string> every_event() const { return {tracked.begin(), tracked.end()}; }
+};
+
+TEST_F(served_break, beacons_wait_for_the_hole_and_go_once_from_whichever_edge_fills_it) {
+  play_all(0, {0, 1, 2, 4, 5, 6, 7}, false);
+  EXPECT_THAT(events_reported(), ::testing::UnorderedElementsAre("start", "firstQuartile"));
+  play_all(1, {3}, false);
+  EXPECT_THAT(events_reported(), ::testing::UnorderedElementsAre("midpoint", "thirdQuartile", "complete"));
+  play_all(2, {0, 1, 2, 3, 4, 5, 6, 7});
+  EXPECT_THAT(events_reported(), ::testing::IsEmpty());
+}
+
+TEST_F(served_break, each_goes_once_for_a_player_behind_a_balancer) {
+  for (segment_number into = 0; into < ad_segments; ++into) {
+    play(into % 3, into, false);
+  }
+  EXPECT_EQ(events_reported(), every_event());
+}
+
+TEST_F(served_break, the_next_edge_sends_those_that_a_dead_one_had_yet_to) {
+  play_all(0, {0, 1, 2});
+  ASSERT_THAT(beacons, ::testing::IsEmpty());
+  cluster.silence(0);
+  play_all(1, {3, 4, 5, 6, 7});
+  EXPECT_EQ(events_reported(), every_event());
+}
+
+TEST_F(served_break, known_issue_without_receipts_the_rest_of_that_ad_has_none) {
+  play_all(0, {0, 1, 2}, false);
+  cluster.silence(0);
+  play_all(1, {3, 4, 5, 6, 7}, false);
+  const std::multiset<std::string> events = events_reported();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events, every_event()), "");
+}
+
+TEST_F(served_break, known_issue_two_edges_that_store_at_one_moment_both_send_them) {
+  cluster.world.run_for(segment_period_ms);
+  cluster.world.network.delay_ms = 50;
+  play_all(1, {1}, false);  // so that both know the pod
+  play_all(0, {1}, false);
+  ASSERT_THAT(events_reported(), ::testing::IsEmpty());
+  cluster.world.run_for(storing_ms);
+  for (const node_id at : {0, 1}) {
+    hedge(at).reports_delivery = true;
+  }
+  cluster.world.run_for(segment_period_ms);
+  const std::size_t starts = events_reported().count("start");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starts, 1), "");
+}
+
+}  // namespace
+}  // namespace touchline::testing
