@@ -27,7 +27,10 @@ earliest stamp that it has had. And one miss that was mended by hand into a scor
 Ignoring kicks that had been amended was the other option. It would have guessed at a proper feed whose only scored kick had its taker named afterwards.
 The tester of that, a model, found that a deletion lost the earliest stamp, so the amendment now keeps it. Kicks after a late `shootout` were also set against the goals from before it.
 
-**What remains.** The first kick is in the score until the second, or until a miss is reported: `after_extra_time.known_issue_the_first_kick…`. If nothing marks the end of play either, kicks are the same events as goals in added time.
+**The first kick** was still in the score until the second, because a missed winner that is stamped as it is entered has the same events. Two facts tell them apart. A winner that is entered by hand comes from a source that reports no periods.
+And no shoot-out ends after one kick, so a lone one is a goal again at the next `full_time`, and always in the match's result. That also leaves the results of stored matches as they were.
+
+**What remains.** A feed that stamps a missed winner after its own whistle shows it as a kick until then. If nothing marks the end of play either, kicks are the same events as goals in added time.
 An operator can send `shootout` by hand with an earlier stamp, and the kicks then leave the score.
 A kick that was first stamped before the whistle cannot be amended into the shoot-out, since a corrected goal has the same events. Retract it, and send it again.
 Retractions and deletions are still judged by their arrival, so one that comes late can put off the shoot-out by a kick: `known_issue_a_retraction_that_comes_late…`.

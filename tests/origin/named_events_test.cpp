@@ -74,7 +74,7 @@ TEST_F(named_events, a_repeat_is_known_at_a_restarted_origin_after_its_batch_is_
   start(2);
   ASSERT_TRUE(becomes_healthy(2));
   EXPECT_EQ(post(2, lines).text, R"({"stored_through":1101,"repeats":1101})");
-  EXPECT_EQ(post(2, line("second", 7, goal)).status, 200) << "an id belongs to its source";
+  EXPECT_EQ(post(2, line("second", 7, goal, -120'000)).status, 200) << "an id belongs to its source";
   EXPECT_EQ(shown()["score"]["home"], 2);
   EXPECT_EQ(listed(1)["events"].size(), 2U);
   EXPECT_EQ(listed(1, 2)["events"][0]["seq"], 1102);
@@ -156,7 +156,7 @@ TEST(named_event_races, each_goal_counts_once_whichever_origins_get_it_or_die) {
     constexpr int goals = 12;
     const auto revision = [time_ms](int id, std::uint64_t number) {
       return fmt::format(R"({{"source":"s{}","id":{},"revision":{},"time":{},"type":"goal","team":"{}"}})",
-                         id % 2, id, number, time_ms, number == 2 ? "away" : "home");
+                         id % 2, id, number, time_ms - (id * 120'000), number == 2 ? "away" : "home");
     };
     for (int id = 0; id < goals; ++id) {
       for (node_id at = 0; at < 3; ++at) {

@@ -434,12 +434,21 @@ TEST_F(after_extra_time, a_whistle_that_came_too_soon_is_undone_by_the_next_peri
   EXPECT_EQ(result(), "2-2");
 }
 
-/// A winner that is entered by hand after the whistle is the same events.
-TEST_F(after_extra_time, known_issue_the_first_kick_is_in_the_score_until_the_second) {
+TEST_F(after_extra_time, the_first_kick_never_joins_the_score) {
   goal("home", "h9");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result(), "1-1 (1-0)"), "");
+  EXPECT_EQ(result(), "1-1 (1-0)");
   report(R"("type":"period","period":"shootout")", 60'000);
   EXPECT_EQ(result(), "1-1 (1-0)");
+}
+
+TEST_F(after_extra_time, no_shootout_ends_after_one_kick_so_that_was_a_winner_with_a_late_stamp) {
+  goal("home", "h9");
+  match_state at_the_end;
+  at_the_end.ParseFromString(folded.result());
+  EXPECT_EQ(at_the_end.home().goals(), 2);
+  EXPECT_FALSE(at_the_end.has_shootout());
+  period("full_time");
+  EXPECT_EQ(result(), "2-1");
 }
 
 TEST_F(football, goals_after_the_ninety_minutes_are_not_taken_for_kicks) {
@@ -450,14 +459,7 @@ TEST_F(football, goals_after_the_ninety_minutes_are_not_taken_for_kicks) {
   EXPECT_EQ(next()["score"]["home"], 2) << "the feed may not name the periods of extra time";
 }
 
-/// Two goals of one player within a minute are the same events.
-TEST_F(football, known_issue_a_goal_that_is_sent_by_hand_and_by_the_supplier_counts_twice) {
-  goal("home", "h9");
-  goal("home", "h9", 55'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next()["score"]["home"], 1), "");
-}
-
-/// And this is the same as twelve minutes of added time.
+/// These are the same events as twelve minutes of added time.
 TEST_F(football, known_issue_the_clock_runs_through_a_break_that_no_event_marks) {
   period("second_half");
   now_ms += 57 * 60'000;

@@ -65,6 +65,9 @@ class content_reader {
       content_.action = read_incident(object, kind);
     }
     read_amends(object);
+    if (const json& source = member(object, stored_source_key); source.is_string()) {
+      content_.source = source.get<std::string>().substr(0, max_name_bytes);
+    }
     return std::move(content_);
   }
 

@@ -10,6 +10,10 @@
 
 namespace touchline::overlay {
 
+/// The origin adds this member to a named event as it stores it. The tracker reads it in place of "source",
+/// so that events which were stored without it keep their meaning.
+constexpr const char* stored_source_key = "touchline_source";
+
 struct player_position {
   std::string id;
   side team = no_side;
@@ -31,8 +35,10 @@ struct event_content {
   std::optional<bool> var_is_running;
   std::vector<supplied_figure> figures;
   std::uint64_t amends = 0;  // the `seq` of an earlier revision, whatever the type
-  std::string error;         // if not empty, the others mean nothing
-  bool is_glitch = false;    // the error is only in what a tracker measured
+  /// Empty for a feed that numbers its events, and for events that releases before 0.8.0 stored.
+  std::string source;
+  std::string error;       // if not empty, the others mean nothing
+  bool is_glitch = false;  // the error is only in what a tracker measured
 };
 
 /// Nothing if it is too far from the centre spot.

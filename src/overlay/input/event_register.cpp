@@ -6,6 +6,7 @@
 #include <span>
 #include <stdexcept>
 
+#include "overlay/input/event_content.h"
 #include "overlay/input/event_spelling.h"
 #include "overlay/input/labels.h"
 #include "util/bytes.h"
@@ -37,6 +38,12 @@ std::string content_of(json event) {
     event.erase(key);
   }
   return summary_of(event);
+}
+
+std::string as_stored(const std::string& summary) {
+  nlohmann::json event = nlohmann::json::parse(summary);
+  event[stored_source_key] = event.at("source");
+  return event.dump();
 }
 
 /// A match has too many frames to remember their ids. But a source sends them in order of time.
@@ -186,9 +193,10 @@ event_batch event_register::number(const event_batch& named, std::uint64_t next_
     const std::uint64_t seq = next_seq + numbered.events.size();
     object["seq"] = seq;
     // This runs on an origin's loop, so a frame is not parsed again.
+    const std::string summary = is_frame ? "" : summary_of(object);
     const std::string text =
-        is_frame ? fmt::format(R"({{"seq":{},{})", seq, line.canonical.substr(1)) : summary_of(object);
-    numbered.events.push_back({seq, line.time_ms, text, is_frame ? "" : text, line.source});
+        is_frame ? fmt::format(R"({{"seq":{},{})", seq, line.canonical.substr(1)) : as_stored(summary);
+    numbered.events.push_back({seq, line.time_ms, text, summary, line.source});
     numbered.lines.push_back(named.lines[index]);
     if (!is_frame) {
       add(numbered.events.back().summary);

@@ -1,6 +1,6 @@
 // Numbers the events that come with a source and an id, and tells a repeat from an amendment. What it gives
-// out is an ordinary numbered event, so nothing after it knows of ids. journal/named-events.md has the
-// reasons.
+// out is an ordinary numbered event that says who sent it, so nothing after it knows of ids.
+// journal/named-events.md has the reasons.
 #pragma once
 
 #include <map>

@@ -3,25 +3,20 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 #include <tuple>
 #include <vector>
 
+#include "overlay/match/incident_lists.h"
 #include "overlay/match/match_clock.h"
 #include "overlay/match/players.h"
+#include "overlay/match/repeated_reports.h"
 
 namespace touchline::overlay {
 namespace {
 
-using incident_list = google::protobuf::RepeatedPtrField<incident>;
-
 /// For each side. The longest shoot-outs on record have had under 30.
 constexpr int max_kicks_shown = 32;
-
-std::vector<incident_list*> lists_of(match_state& state) {
-  return {state.mutable_incidents(), state.mutable_substitutions(), state.mutable_kicks()};
-}
 
 std::vector<std::reference_wrapper<incident>> in_time_order(const std::vector<incident_list*>& lists) {
   std::vector<std::reference_wrapper<incident>> all;
@@ -30,13 +25,6 @@ std::vector<std::reference_wrapper<incident>> in_time_order(const std::vector<in
   }
   std::ranges::sort(all, {}, [](const incident& each) { return moment_of(each); });
   return all;
-}
-
-incident_list& list_for(match_state& state, incident::kind type) {
-  if (type == incident::substitution) {
-    return *state.mutable_substitutions();
-  }
-  return type == incident::shootout_kick ? *state.mutable_kicks() : *state.mutable_incidents();
 }
 
 /// The incident of which that event is a revision, or null.
@@ -57,16 +45,6 @@ incident* find_incident(match_state& state, std::uint64_t seq) {
     }
   }
   return nullptr;
-}
-
-std::uint64_t first_seq(const incident& action) {
-  return std::accumulate(action.revisions().begin(), action.revisions().end(), action.seq(),
-                         std::ranges::min);
-}
-
-std::uint64_t last_seq(const incident& action) {
-  return std::accumulate(action.revisions().begin(), action.revisions().end(), action.seq(),
-                         std::ranges::max);
 }
 
 /// Visits each retraction that names an incident reported before it, with that incident.
@@ -135,10 +113,25 @@ std::ptrdiff_t attempts_between(match_state& state, moment whistle, std::optiona
          });
 }
 
+/// Whether the only goal since the whistle is the first kick. If a desk sent it, it is a winner that the
+/// supplier missed, stamped as it was entered. So it is if a period follows, since no shoot-out has only one
+/// kick.
+bool has_first_kick(const match_state& state, moment whistle) {
+  const auto is_late_goal = [whistle](const incident& each) {
+    return each.type() == incident::goal && earliest_moment(each) > whistle;
+  };
+  if (std::ranges::count_if(state.incidents(), is_late_goal) != 1) {
+    return false;
+  }
+  const incident& goal = *std::ranges::find_if(state.incidents(), is_late_goal);
+  return moment_of(goal) > moment(state.period().began_ms(), state.period().seq()) &&
+         std::ranges::count(state.periods(), goal.source(), &period_state::source) > 0;
+}
+
 /// A feed that reports scored kicks as goals need not say that the shoot-out has begun, since only kicks can
-/// follow extra time. But one goal alone may be a winner that was entered after the whistle, and so may the
-/// goals of a feed that reports at least as many scored kicks as such.
-std::optional<moment> unstated_start(match_state& state) {
+/// follow extra time. But the goals of a feed that reports at least as many scored kicks as such were
+/// only entered late.
+std::optional<moment> unstated_start(match_state& state, match_phase phase) {
   const std::optional<moment> whistle = end_of_extra_time(state);
   if (!whistle) {
     return std::nullopt;
@@ -149,7 +142,9 @@ std::optional<moment> unstated_start(match_state& state) {
                                  return !end || moment_of(kick) < *end;
                                });
   const std::ptrdiff_t scored = std::ranges::count_if(state.kicks(), &incident::scored);
-  const bool has_begun = attempts > 1 && (scored == 0 || goals > scored);
+  const bool opens =
+      attempts == 1 && !end && phase == match_phase::running && has_first_kick(state, *whistle);
+  const bool has_begun = (attempts > 1 || opens) && (scored == 0 || goals > scored);
   return has_begun ? whistle : std::nullopt;
 }
 
@@ -281,6 +276,7 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
   if (target != nullptr) {
     if (action) {
       action->mutable_revisions()->MergeFrom(target->revisions());
+      note_earlier_players(*action, *target);
       action->set_seq(action->type() == target->type() ? target->seq() : action->seq());
     }
     noted.set_of_incident(target->seq());
@@ -297,8 +293,9 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
   }
 }
 
-void derive_from_incidents(match_state& state) {
-  if (const std::optional<moment> whistle = unstated_start(state)) {
+void derive_from_incidents(match_state& state, match_phase phase) {
+  merge_repeated_reports(state);
+  if (const std::optional<moment> whistle = unstated_start(state, phase)) {
     mark_shootout(state, *whistle, earliest_moment);
   } else if (const std::optional<moment> start = shootout_start(state)) {
     mark_shootout(state, *start, moment_of);
@@ -335,6 +332,7 @@ void clear_derived(match_state& state) {
     each.clear_retracted();
   }
   refile(state, *state.mutable_kicks(), incident::goal);
+  unmerge_reports(state);
   for (team_state* team : {state.mutable_home(), state.mutable_away()}) {
     team->clear_goals();
     team->clear_cards();

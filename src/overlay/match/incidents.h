@@ -20,8 +20,11 @@ void record(match_state& state, incident action);
 /// `seq`, and so is not news again.
 void amend(match_state& state, std::uint64_t seq, std::optional<incident> action);
 
-/// Works out what is retracted, which goals are own goals or kicks, players' sides, and the counts.
-void derive_from_incidents(match_state& state);
+enum class match_phase : std::uint8_t { running, ended };
+
+/// Works out which reports are of one incident, what is retracted, which goals are own goals or kicks,
+/// players' sides, and the counts.
+void derive_from_incidents(match_state& state, match_phase phase);
 /// Undoes that.
 void clear_derived(match_state& state);
 

@@ -82,13 +82,15 @@ void replace_period(match_state& state, std::uint64_t seq, std::optional<period_
 
 }  // namespace
 
-void report_period(match_state& state, moment when, std::optional<period_state::kind> period) {
+void report_period(match_state& state, moment when, std::optional<period_state::kind> period,
+                   const std::string& source) {
   std::optional<period_state> reported;
   if (period) {
     reported.emplace().set_name(*period);
     reported->set_began_ms(when.first);
     reported->set_start_s(std::int64_t{rule_of(*period).first_minute} * 60);
     reported->set_seq(when.second);
+    reported->set_source(source);
   }
   replace_period(state, when.second, std::move(reported));
 }

@@ -18,7 +18,8 @@ moment moment_of(const auto& event) {
 
 /// Takes the place of whatever that event said before. The present period is the one with the latest stamp,
 /// and a break stops the clock where it stood. No new stamp brings back a period that is over.
-void report_period(match_state& state, moment when, std::optional<period_state::kind> period);
+void report_period(match_state& state, moment when, std::optional<period_state::kind> period,
+                   const std::string& source);
 /// An earlier release's snapshot has a present period that is not among its `periods`.
 void list_present_period(match_state& state);
 

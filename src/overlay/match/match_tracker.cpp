@@ -4,6 +4,7 @@
 
 #include "overlay/input/event_content.h"
 #include "overlay/input/plain_frame.h"
+#include "overlay/match/incident_lists.h"
 #include "overlay/match/incidents.h"
 #include "overlay/match/match_clock.h"
 #include "overlay/match/movement.h"
@@ -17,8 +18,6 @@ namespace {
 constexpr std::uint32_t state_format = 1;
 constexpr int always_listed = 5;
 
-using incident_list = google::protobuf::RepeatedPtrField<incident>;
-
 void keep_listed(incident_list& list, std::uint64_t previous_feed_seq) {
   int unlisted = std::max(list.size() - always_listed, 0);
   while (unlisted > 0 && list.Get(unlisted - 1).seq() > previous_feed_seq) {
@@ -27,9 +26,21 @@ void keep_listed(incident_list& list, std::uint64_t previous_feed_seq) {
   list.DeleteSubrange(0, unlisted);
 }
 
-match_state derived(match_state state) {
-  derive_from_incidents(state);
+match_state derived(match_state state, match_phase phase = match_phase::running) {
+  derive_from_incidents(state, phase);
   return state;
+}
+
+void keep_only_what_is_shown(match_state& state) {
+  state.clear_periods();
+  state.clear_as_reported();
+  if (state.has_period()) {
+    state.mutable_period()->clear_source();
+  }
+  for (incident_list* list : lists_of(state)) {
+    std::ranges::for_each(*list, &incident::clear_source);
+    std::ranges::for_each(*list, &incident::clear_earlier_players);
+  }
 }
 
 }  // namespace
@@ -67,7 +78,7 @@ void match_tracker::apply(const event& next) {
     kick_off(state_, next.time_ms);
   }
   const auto [began_ms, period_seq] = moment(state_.period().began_ms(), state_.period().seq());
-  report_period(state_, {next.time_ms, first_seq}, content.period);
+  report_period(state_, {next.time_ms, first_seq}, content.period, content.source);
   if (period_seq == first_seq && state_.period().seq() == first_seq) {
     move_notices_with_period(state_, began_ms);
   }
@@ -77,6 +88,7 @@ void match_tracker::apply(const event& next) {
     incident& action = *content.action;
     action.set_seq(next.seq);
     action.set_time_ms(next.time_ms);
+    action.set_source(content.source);
     if (action.type() == incident::goal) {
       content.own_goal ? action.set_own_goal(*content.own_goal) : judge_scorer(state_, action);
     }
@@ -91,7 +103,7 @@ void match_tracker::apply(const event& next) {
 std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
   match_state shown = derived(state_);
   add_cards_and_kicks(shown);
-  shown.clear_periods();
+  keep_only_what_is_shown(shown);
   keep_notices_in_force(shown);
   auto& amendments = *shown.mutable_amendments();
   amendments.erase(amendments.begin(),
@@ -109,7 +121,7 @@ std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
 }
 
 std::string match_tracker::result() const {
-  match_state whole = derived(state_);
+  match_state whole = derived(state_, match_phase::ended);
   add_cards_and_kicks(whole);
   match_state kept;
   kept.mutable_home()->set_goals(whole.home().goals());
