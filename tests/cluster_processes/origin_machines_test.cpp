@@ -6,6 +6,7 @@
 #include "cluster/config/settings_file.h"
 #include "faults/disks.h"
 #include "support/live_match.h"
+#include "support/outside_etcd.h"
 #include "support/program.h"
 
 namespace touchline::testing {
@@ -186,6 +187,38 @@ TEST_F(three_regions, writes_that_only_the_standby_still_has_are_recovered) {
   EXPECT_THAT(cluster.ask_origins("GET", "/v1/matches", cluster.file().operator_token).body,
               HasSubstr("confirmed"));
   EXPECT_TRUE(match.play(1));
+}
+
+TEST_F(three_regions, a_standby_whose_etcd_member_is_full_joins_again_empty) {
+  const cluster::settings_file settings = cluster::read_settings_file(cluster.file().settings_file);
+  ::setenv("ETCD_QUOTA_BACKEND_BYTES", "2000000", 1);  // NOLINT(concurrency-mt-unsafe)
+  add_fourth(std::ranges::find(settings.nodes, "origin0", &cluster::node_section::name)->region);
+  ::unsetenv("ETCD_QUOTA_BACKEND_BYTES");  // NOLINT(concurrency-mt-unsafe)
+  ASSERT_FALSE(HasFatalFailure());
+  const auto access = cluster::load_node_settings(settings.path, "etcd0").etcd;
+  const auto ask_etcd = [&](const char* target, const util::json& body) {
+    return call_etcd(cluster.url("etcd0"), target, body,
+                     {http::make_tls_client(access.ca_file, access.certificate_file, access.key_file)});
+  };
+  const auto standby_id = [&] {
+    util::json list = ask_etcd("/v3/cluster/member/list", util::json::object());
+    for (const util::json& member : list["members"]) {
+      if (member.contains("isLearner") && member.contains("name")) {
+        return member.value("ID", "");
+      }
+    }
+    return std::string();
+  };
+  const std::string first_id = standby_id();
+  ASSERT_NE(first_id, "");
+  ASSERT_TRUE(eventually(
+      [&] { return ask_etcd("/v3/kv/put", etcd_put("overwritten", std::string(200'000, 'x'))).is_null(); }));
+
+  ASSERT_TRUE(eventually([&] { return !fourth.front().running(); }));
+  fourth.emplace_front(ctl::child_options{.argv = listed("etcd3").argv, .log = cluster.log_file("etcd3")});
+  EXPECT_TRUE(eventually([&] { return !standby_id().empty() && standby_id() != first_id; }, 60'000));
+  cluster.wait_until_healthy();
+  EXPECT_TRUE(match.play(2));
 }
 
 TEST_F(three_regions, a_lost_standby_is_removed_while_its_successor_waits_to_join) {

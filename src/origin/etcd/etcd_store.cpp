@@ -101,6 +101,7 @@ void etcd_store::follow_map() {
   std::ranges::transform(wanted->voters, std::back_inserter(urls), &cluster::etcd_member_address::client_url);
   root_.set_endpoints(urls);
   space_.set_endpoints(urls);
+  space_.set_standby(wanted->learner ? wanted->learner->peer_url : "");
   leader_.set_endpoints(urls);
   votes_.follow(*wanted);
   member_list watched = wanted->all();

@@ -1,5 +1,7 @@
 #include "origin/etcd/space_monitor.h"
 
+#include <algorithm>
+
 #include "origin/etcd/etcd_wire.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -66,7 +68,7 @@ void space_monitor::compact(const json& revision) {
 void space_monitor::defragment(std::size_t member) {
   if (member >= members_.size()) {
     call(chosen_, "/v3/maintenance/alarm", {{"action", "GET"}}, call_timeout_ms, [this](const json& list) {
-      clear_alarms(list.contains("alarms") ? list["alarms"] : json::array());
+      empty_standby(list.contains("alarms") ? list["alarms"] : json::array());
     });
     return;
   }
@@ -78,6 +80,28 @@ void space_monitor::defragment(std::size_t member) {
       call(member, "/v3/maintenance/defragment", json::object(), rewrite_timeout_ms,
            [this, member](const json&) { defragment(member + 1); });
     }
+  });
+}
+
+/// A learner raises the alarm as a voter does, but refuses to be defragmented. Its removal ends it, and when
+/// it is started again it joins with a copy of the leader's file.
+void space_monitor::empty_standby(const json& alarms) {
+  call(chosen_, "/v3/cluster/member/list", json::object(), call_timeout_ms, [this, alarms](const json& list) {
+    const auto is_full_standby = [&](const listed_member& member) {
+      return member.learner && member.peer_url == standby_ &&
+             std::ranges::any_of(alarms, [&](const json& each) {
+               return each.value("alarm", "") == "NOSPACE" && each.value("memberID", "") == member.id;
+             });
+    };
+    const auto members = read_members(list.contains("members") ? list["members"] : json::array());
+    const auto standby = std::ranges::find_if(members, is_full_standby);
+    if (standby == members.end()) {
+      clear_alarms(alarms);
+      return;
+    }
+    log::info("the standby's etcd member is full, and is to join again empty", {{"member", standby_}});
+    call(chosen_, "/v3/cluster/member/remove", {{"ID", standby->id}}, call_timeout_ms,
+         [this, alarms](const json&) { clear_alarms(alarms); });
   });
 }
 

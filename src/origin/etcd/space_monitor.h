@@ -18,6 +18,8 @@ class space_monitor {
   space_monitor(io::loop& loop, const cluster::node_settings& settings, http::http_client_options client);
 
   void set_endpoints(std::vector<std::string> urls) { members_ = std::move(urls); }
+  /// The peer URL of the member that has no vote, or empty.
+  void set_standby(std::string url) { standby_ = std::move(url); }
   /// Empty unless etcd is full.
   [[nodiscard]] std::string problem() const;
 
@@ -30,6 +32,7 @@ class space_monitor {
   /// Recovery, in order. A step that fails does not stop the next: another origin may have taken it.
   void compact(const util::json& revision);
   void defragment(std::size_t member);
+  void empty_standby(const util::json& alarms);
   void clear_alarms(util::json alarms);
   void try_a_write();
 
@@ -37,6 +40,7 @@ class space_monitor {
   void call(std::size_t member, const char* target, const util::json& body, millis timeout_ms, step next);
 
   std::vector<std::string> members_;
+  std::string standby_;
   std::size_t chosen_ = 0;  // the member that is asked, until it fails to answer
   bool own_etcd_;
   std::string probe_key_;
