@@ -13,6 +13,9 @@ in the range, so each poll read every match ever played. Each seal also copied e
 
 A write to the map, a lost message or another user of a shared etcd costs one scan, as every poll did before.
 
+One frequent write had been missed. While impressions are counted, each origin saves the totals' floor every 2 s, and told nobody. In a simulated match that caused 32 scans in 10 s, of 120 polls.
+That write is now announced like a match's.
+
 ## Figures
 
 `experiments/season/measure_season.py`, with 500 ended matches of two segments, on a host loaded by other work. One run each, so only the large

@@ -11,7 +11,7 @@ constexpr millis save_period_ms = 2000;
 }  // namespace
 
 totals_floor::totals_floor(util::scheduler& clock, const cluster::cluster_clock& time, etcd& store,
-                           const metadata_cache& matches, sessions::origin_sessions& sessions)
+                           metadata_cache& matches, sessions::origin_sessions& sessions)
     : time_(time),
       store_(store),
       matches_(matches),
@@ -58,8 +58,8 @@ void totals_floor::save() {
   }
   floors_ = std::move(open);
   if (std::exchange(unsaved_, false)) {
-    store_.run({.puts = {{floors_key, floors_.SerializeAsString()}}},
-               [this](const outcome& result) { unsaved_ |= !result.answered(); });
+    matches_.write({.puts = {{floors_key, floors_.SerializeAsString()}}},
+                   [this](const outcome& result) { unsaved_ |= !result.answered(); });
   }
 }
 

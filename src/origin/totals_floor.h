@@ -14,7 +14,7 @@ namespace touchline::origin {
 class totals_floor {
  public:
   totals_floor(util::scheduler& clock, const cluster::cluster_clock& time, etcd& store,
-               const metadata_cache& matches, sessions::origin_sessions& sessions);
+               metadata_cache& matches, sessions::origin_sessions& sessions);
 
  private:
   void load();
@@ -22,7 +22,7 @@ class totals_floor {
 
   const cluster::cluster_clock& time_;
   etcd& store_;
-  const metadata_cache& matches_;
+  metadata_cache& matches_;
   sessions::origin_sessions& sessions_;
   stored_floors floors_;
   bool unsaved_ = false;

@@ -113,6 +113,15 @@ TEST(FromUploadToViewer, WithNoFaultEveryViewerGetsEveryOverlayPromptly) {
   });
 }
 
+/// A scan costs etcd as much as the heads of every match that was ever played (journal/seasons.md).
+TEST(FromUploadToViewer, CountingImpressionsMakesNoOriginScanTheMatches) {
+  match_day day(3);
+  day.servers.world.run_for(10'000);
+  const std::size_t before = day.servers.stored().scans;
+  day.servers.world.run_for(10'000);
+  EXPECT_LE(day.servers.stored().scans - before, 3U) << "a poll can cross a write's notice";
+}
+
 TEST(FromUploadToViewer, ThePromisesHoldWhileTwoSitesAndARegionFail) {
   for_each_seed(4 * few_seeds, [](match_day& day) {
     for (int spell = 0; spell < 3; ++spell) {

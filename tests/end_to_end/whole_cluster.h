@@ -44,6 +44,7 @@ class whole_cluster {
   node_id any_edge() { return static_cast<node_id>(world.between(shape.origins, size() - 1)); }
   [[nodiscard]] std::vector<node_id> origins_in(node_id region) const;
   [[nodiscard]] std::vector<node_id> edges_in(site_id site) const;
+  [[nodiscard]] const fake_etcd_data& stored() const { return stored_; }
   cluster::map_view& view_of(node_id node) { return *machines_.at(node).view; }
 
   void inflict(fault kind, const std::vector<node_id>& nodes);

@@ -17,6 +17,7 @@ struct fake_etcd_data {
   std::map<std::string, origin::key_value> keys;
   origin::revision at = 1;
   std::size_t keys_walked = 0;   // etcd reads all of a range, whatever it then leaves out
+  std::size_t scans = 0;         // reads of a range for what has changed in it
   std::size_t largest_read = 0;  // in keys
   std::size_t writes = 0;        // transactions that tried to write
 
@@ -62,6 +63,7 @@ struct fake_etcd_data {
     for (const auto& range : work.reads) {
       result.reads.push_back(read(range));
       largest_read = std::max(largest_read, result.reads.back().size());
+      scans += range.modified_after != 0 && !range.end.empty() ? 1 : 0;
       keys_walked += read({range.first, range.end}).size();
     }
     if (!result.held) {

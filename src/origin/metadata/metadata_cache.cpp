@@ -326,7 +326,8 @@ void metadata_cache::on_commit_notice(node_id from, const commit_notice& notice)
   }
   const auto absorbs = [&](const auto& entry) {
     note_writer(from, entry.key());
-    return absorb(key_value{entry.key(), entry.value(), notice.revision()});
+    return !entry.key().starts_with(feed_folder) ||
+           absorb(key_value{entry.key(), entry.value(), notice.revision()});
   };
   if (!notice.entries().empty() && std::ranges::all_of(notice.entries(), absorbs)) {
     note_write(notice.revision());

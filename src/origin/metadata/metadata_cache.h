@@ -69,6 +69,9 @@ class metadata_cache final : public feed::source {
   /// Runs a transaction on one match. When `done` runs, the copy holds what was written or, after a conflict,
   /// the match's heads as they then were.
   void commit(match_id id, transaction work, etcd::callback done);
+  /// For a frequent write to keys of no match. Origins tell each other of it, since a revision that they
+  /// cannot account for makes each read every head, which costs etcd as much as if all had changed.
+  void write(transaction work, etcd::callback done);
   /// Brings every head up to date, and reads `also`, whose results come first.
   void refresh(std::vector<key_range> also, etcd::callback done);
   /// The same with nothing else to read. Callers that come together share one read, made after they came.
@@ -86,7 +89,6 @@ class metadata_cache final : public feed::source {
   void run(const transaction& work, etcd::callback done);
   [[nodiscard]] bool knows_every_write_to(revision last) const;
   void note_write(revision at);
-  void write(transaction work, etcd::callback done);
   void broadcast(const commit_notice& notice);
   void on_commit_notice(node_id from, const commit_notice& notice);
   void note_writer(node_id origin, const std::string& key);

@@ -15,6 +15,8 @@ namespace touchline::origin {
 /// Of video_head, and of everything that it leads to.
 constexpr std::uint32_t stored_format = 1;
 
+constexpr std::string_view feed_folder = "feed/";
+
 enum class record : std::uint8_t {
   video_head,
   event_head,
