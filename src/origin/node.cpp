@@ -210,6 +210,11 @@ class node {
     if (std::string lost = witness_.problem(); !lost.empty()) {
       found.push_back(std::move(lost));
     }
+    if (publishing_.verifies_too_slowly()) {
+      found.push_back(fmt::format(
+          "{} cannot verify video as fast as it plays; give it more cores, or send fewer renditions",
+          view_.node(view_.self()).name()));
+    }
     if (const lack_counts& files = publishing_.lacking_files();
         files[lack::lost] + files[lack::out_of_reach] > 0) {
       found.push_back(fmt::format("no origin in reach has {} files of recent video",

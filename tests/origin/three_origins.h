@@ -88,6 +88,16 @@ class three_origins {
         done();
       });
     };
+    const offload verifier = [this, &node, free_ms = millis{0}](std::function<void()> job,
+                                                                std::function<void()> done) mutable {
+      free_ms = std::max(free_ms, node.now_ms()) + verification_ms;
+      node.after(std::max<millis>(1, free_ms - node.now_ms()),
+                 [this, job = std::move(job), done = std::move(done)] {
+                   ++verifications;
+                   job();
+                   done();
+                 });
+    };
     machine& made = machines.at(id);
     made.view = std::make_unique<cluster::map_view>(id, map);
     made.etcd = std::make_unique<testing::fake_etcd>(node, stored);
@@ -105,7 +115,7 @@ class three_origins {
         [this](const std::string& url, const std::string& document) { return key_service(url, document); });
     made.parts = std::make_unique<publishing>(
         node, *made.time, node, *made.view, *made.etcd, folder(id),
-        publishing_workers{soon, soon, soon, soon, soon, soon},
+        publishing_workers{soon, soon, soon, soon, soon, verifier},
         origin_services{.edges_retime = [this] { return edges_retime; },
                         .check_feature = [this](cluster::feature) { return feature_refusal; },
                         .content_keys = made.content_keys.get(),
@@ -212,6 +222,8 @@ class three_origins {
   origin_layout layout;
   std::vector<machine> machines;
   bool edges_retime = true;
+  millis verification_ms = 0;  // an origin does one at a time
+  int verifications = 0;
   double busy_share = 0;
   cluster::feature_refusal feature_refusal;
   cluster::keys secrets{.wrapping_keys = {std::string(32, 'w')}};

@@ -25,8 +25,9 @@ publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& tim
       repair_(clock, local_store_, blobs_, [this] { return metadata_.needed_blobs(); }),
       checkpointer_(metadata_, workers.checkpoints),
       admission_(clock, metadata_, services.busy_share),
+      verifications_(clock, workers.verifier),
       queue_({clock, time, view, metadata_, blobs_, checkpointer_, admission_, workers.video, workers.events,
-              workers.verifier, std::move(services)}),
+              workers.verifier, verifications_, std::move(services)}),
       staged_sealer_(queue_),
       retirement_timer_(clock) {
   sealing::register_metrics();

@@ -36,6 +36,7 @@ class publishing {
   /// had.
   [[nodiscard]] bool healthy() const { return metadata_.current() && repair_.has_caught_up(); }
   [[nodiscard]] const lack_counts& lacking_files() const { return repair_.lacking(); }
+  [[nodiscard]] bool verifies_too_slowly() const { return verifications_.is_behind(); }
   [[nodiscard]] bool disk_failing() const { return local_store_.failing(); }
 
  private:
@@ -48,6 +49,7 @@ class publishing {
   blob_repair repair_;
   event_checkpointer checkpointer_;
   match_admission admission_;
+  verification_queue verifications_;
   publish_queue queue_;
   staged_sealer staged_sealer_;
   abandonment_monitor abandonment_monitor_{queue_};

@@ -25,20 +25,14 @@
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
 #include "origin/ingest/queue/match_admission.h"
+#include "origin/ingest/queue/publish_result.h"
+#include "origin/ingest/queue/verification_queue.h"
 #include "origin/metadata/event_checkpointer.h"
 #include "origin/metadata/metadata_cache.h"
 #include "origin/offload.h"
 #include "packages/delivery_so_far.h"
 
 namespace touchline::origin {
-
-struct publish_result {
-  int status = 200;
-  std::string text;                       // JSON below 400; otherwise the cause and the mend
-  std::optional<std::uint64_t> expected;  // with 307, the match's version
-  int parts_kept = 0;                     // of a segment that got 409 because it has closed short
-  millis retry_after_ms = 1000;           // with 503
-};
 
 class key_supplier;
 
@@ -65,6 +59,7 @@ struct publishing_context {
   offload video_worker;
   offload event_worker;
   offload verifier;
+  verification_queue& verifications;  // of video, by those workers
   origin_services services;
 };
 

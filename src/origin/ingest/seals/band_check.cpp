@@ -47,8 +47,10 @@ bool sealing::takes_bands(const match_metadata& match, const band_subject& subje
   const shared_bytes init = bytes_of({init_hash});
   const shared_bytes bytes = init ? bytes_of(base) : nullptr;
   if (bytes) {
-    compute(
-        context().verifier,
+    context().verifications.verify(
+        fmt::format("{:d}{:d}{:d}", choices.pixels(), choices.has_protection(), multiplex) + init_hash +
+            base.hash,
+        std::max<millis>(segment_period_ms, match.video().previous().duration_ms()),
         [init, bytes, subject, bands = choices.pixels(), encrypts = choices.has_protection()] {
           if (const auto refusal = encrypts ? media::cenc::check_encryptable(*init, *bytes) : std::nullopt) {
             return publish_result{422, *refusal};

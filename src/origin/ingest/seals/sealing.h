@@ -52,7 +52,8 @@ class sealing : public closing {
  private:
   bool open_takes_bands(const match_metadata& match, const blob& so_far, const arrived_parts& arrived);
 
-  std::map<std::string, publish_result> band_verdicts_;  // by the hashes of the init and of the base
+  std::map<std::string, publish_result>
+      band_verdicts_;  // that it has had, by the hashes of the init and of the base
   std::map<std::string, shared_bytes> blobs_read_;
 };
 

@@ -1,0 +1,18 @@
+# Origins that were short of processor never published, and were called healthy
+
+**Found by** a developer, a model, who sent 12 s of 1080p50 in four renditions with bands to a cluster that shared two cores with `ingest`. Uploads got 503 for six minutes.
+
+**Cause.** A verdict belonged to the request that had asked for it. `ingest` repeats an upload after 500 ms of silence, and each repeat queued the same decoding again. By the time that a job ran, its request had timed out, so its verdict was thrown away.
+The slower the origin was, the more work it was given.
+
+**Fix.** An origin has one `verification_queue`. Requests for the same bytes wait for one job, and its verdict is kept for later ones. So every job that runs is progress.
+An origin whose verdicts have come later than their video lasts, for 10 s without a break, says so in the status. It stays ready, since taking it out of service would help nobody.
+
+| The same input on two cores of a busy host, one run each | Segments published | The three origins' processor time |
+|---|---|---|
+| 0.7.0 | None in 103 s | 153 s |
+| With the queue | All six, in about 35 s | 25 s |
+
+Each origin that is sent a segment still verifies it. Sharing verdicts would save work only where origins share cores, and a publisher turns to a second origin precisely so as not to wait for the first.
+
+**Tests.** `SlowVerifier.*`. Without the queue, ten tries of one segment all got 503, and had been verified nine times a minute later.
