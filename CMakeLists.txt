@@ -1,8 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Release, Debug, Sanitize, Races or Fuzz")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1" CACHE STRING "")
+# Unlike g++, clang 19 does not define __SANITIZE_ADDRESS__.
 set(CMAKE_CXX_FLAGS_SANITIZE
-    "-O1 -g1 -gz -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS"
+    "-O1 -g1 -gz -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS -D__SANITIZE_ADDRESS__"
     CACHE STRING "")
 set(CMAKE_CXX_FLAGS_RACES "-O1 -g1 -gz -fsanitize=thread" CACHE STRING "")
 set(CMAKE_CXX_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_SANITIZE} -fsanitize=fuzzer-no-link" CACHE STRING "")
@@ -16,9 +17,11 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # g++ 12 warns of overlaps (GCC bug 105329) and overruns inside std::string that cannot happen. It also takes the
-# files of a unity build for headers, and so warns of their private types.
+# files of a unity build for headers, and so warns of their private types. Its own stable_sort calls a function that
+# it deprecates, of which clang warns.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers
-                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-array-bounds;-Wno-subobject-linkage>")
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-array-bounds;-Wno-subobject-linkage>"
+                    "$<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>")
 
 include(cmake/dependencies.cmake)
 include(cmake/embed.cmake)
@@ -90,9 +93,9 @@ add_dependencies(touchline-tools touchline-transcoder)
 add_dependencies(touchline touchline-tools)
 
 touchline_tests(end_to_end)
-touchline_tests(cluster_processes 8 FailingOver.* later_revocations.*_starts_last)
-foreach(shard RANGE 1 8)
-  set_tests_properties(cluster_processes.${shard} PROPERTIES COST 200)  # the longest, at up to 5 minutes
+touchline_tests(cluster_processes 16 FailingOver.* later_revocations.*_starts_last)
+foreach(shard RANGE 1 16)
+  set_tests_properties(cluster_processes.${shard} PROPERTIES COST 150)  # at up to 3 minutes, they start early
 endforeach()
 foreach(name cluster_processes ctl faults)
   add_dependencies(${name}_tests touchline)

@@ -13,19 +13,18 @@
 #   make install   into PREFIX
 
 JOBS ?= $(shell scripts/jobs)
-# A test of real processes is a whole cluster, and mostly waits.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
-# These keep their own time, so they can have every core. Under the sanitizers they are most of the work.
-SIMULATIONS := ^(congestion|edge|feed|origin|packages|placement|sessions)[.]
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
 RACES := build/races
+FUZZ := build/fuzz
 LINT := build/lint
-CTEST := $(RELEASE)/with_sparse_logs ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
+RUN_TESTS := $(RELEASE)/with_sparse_logs scripts/run-tests
+# Clang compiles and runs sanitized code in less time than g++.
+CLANG := -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 
 .PHONY: build everything demo test sanitize races fuzz lint format bench bench-hd bench-small bench-pixels package install clean
-.PHONY: configure test-tools sanitize-build races-build bench-build
+.PHONY: configure test-tools sanitize-build races-build fuzz-build bench-build
 .NOTPARALLEL:
 
 build: configure
@@ -38,27 +37,31 @@ demo: build
 	scripts/demo $(RELEASE)/touchline --report build/demo.json
 
 test: test-tools everything
-	$(CTEST) $(RELEASE)
-	@grep -a -B1 -E '^\[  SKIPPED \] .*ms\)$$|\(skipped=' $(RELEASE)/Testing/Temporary/LastTest.log || true
+	$(RUN_TESTS) $(RELEASE)
+	@grep -ah -B1 -E '^\[  SKIPPED \] .*ms\)$$|\(skipped=' $(RELEASE)/queues/*/Testing/Temporary/LastTest.log || true
 
 sanitize: test-tools sanitize-build
-	scripts/fail-on-reports $(CTEST) $(SANITIZE) -R '$(SIMULATIONS)' --parallel $(JOBS)
-	scripts/fail-on-reports $(CTEST) $(SANITIZE) -E '$(SIMULATIONS)'
+	scripts/fail-on-reports $(RUN_TESTS) $(SANITIZE)
 
 sanitize-build: configure
-	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
+	scripts/install-packages clang
+	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize $(CLANG)
 	cmake --build $(SANITIZE) --parallel $(JOBS)
 
 races: test-tools races-build
-	scripts/find-races $(CTEST) $(RACES)
+	$(RELEASE)/with_sparse_logs scripts/find-races $(RACES)
 
 races-build: configure
 	cmake -S . -B $(RACES) -G Ninja -DCMAKE_BUILD_TYPE=Races
 	cmake --build $(RACES) --parallel $(JOBS) --target io_tests http_tests store_tests cluster_processes_tests
 
-fuzz:
-	scripts/install-packages build fuzz
+fuzz: fuzz-build
 	tests/fuzz/run
+
+fuzz-build:
+	scripts/install-packages build clang
+	cmake -S . -B $(FUZZ) -G Ninja -DCMAKE_BUILD_TYPE=Fuzz $(CLANG)
+	cmake --build $(FUZZ) --parallel $(JOBS) --target fuzzers
 
 lint: test-tools
 	scripts/install-packages lint
@@ -97,7 +100,7 @@ install: build
 	cmake --install $(RELEASE) --prefix $(PREFIX)
 
 clean:
-	rm -rf $(RELEASE) $(SANITIZE) $(RACES) $(LINT) build/fuzz node_modules
+	rm -rf $(RELEASE) $(SANITIZE) $(RACES) $(FUZZ) $(LINT) node_modules
 
 configure:
 	@scripts/install-packages build

@@ -51,7 +51,7 @@ function(touchline_tests name)
     add_test(NAME ${name} COMMAND ${name}_tests)
     return()
   endif()
-  # Any further arguments are patterns of tests that have the machine to themselves, before the others start.
+  # Any further arguments are patterns of tests that need cores to themselves.
   list(POP_FRONT ARGN)
   list(JOIN ARGN : serial)
   foreach(shard RANGE 1 ${ARGV1})
@@ -63,7 +63,7 @@ function(touchline_tests name)
   endforeach()
   if(serial)
     add_test(NAME ${name}.serial COMMAND ${name}_tests --gtest_filter=${serial})
-    set_tests_properties(${name}.serial PROPERTIES RUN_SERIAL ON COST 300)
+    set_tests_properties(${name}.serial PROPERTIES LABELS alone)
   endif()
 endfunction()
 

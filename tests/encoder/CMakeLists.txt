@@ -20,5 +20,5 @@ get_directory_property(suites TESTS)
 set_tests_properties(${suites} PROPERTIES TIMEOUT 600 COST 100
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
                      ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
-# These must keep up in real time, so each has the machine to itself, before the others start.
-set_tests_properties(encoder.default_deadlines encoder.read_timeout PROPERTIES RUN_SERIAL ON COST 300)
+# These must keep up in real time, so each has cores to itself.
+set_tests_properties(encoder.default_deadlines encoder.read_timeout PROPERTIES LABELS alone)

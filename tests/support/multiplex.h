@@ -23,12 +23,11 @@ struct chunked_output {
 
 /// `arguments` give the inputs and codecs. Segments last 2 s and chunks 0.4 s.
 inline chunked_output encode_multiplex(const std::string& arguments) {
-  const scratch_folder folder;
-  ffmpeg(
+  const std::filesystem::path folder = encoded_once(
       fmt::format("{} -force_key_frames 'expr:gte(t,n_forced*2)' -frag_duration 399999 "
-                  "-movflags frag_keyframe+empty_moov+delay_moov+default_base_moof+skip_trailer {}/a.mp4",
-                  arguments, folder.path().string()));
-  const std::string file = util::read_file(folder.path() / "a.mp4");
+                  "-movflags frag_keyframe+empty_moov+delay_moov+default_base_moof+skip_trailer a.mp4",
+                  arguments));
+  const std::string file = util::read_file(folder / "a.mp4");
   chunked_output output{file.substr(0, file.find("moof") - 4)};
   for (auto rest = std::string_view(file).substr(output.init.size());
        const auto chunk = media::take_part(rest);) {

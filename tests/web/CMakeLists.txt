@@ -4,7 +4,7 @@ foreach(name session adaptation patience playlist player player_buffer player_co
   set_tests_properties(web_${name} PROPERTIES ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline> TIMEOUT 400 COST 100)
 endforeach()
 # The longest start first of those that share the machine.
-set_tests_properties(web_player_commentary web_stock_players PROPERTIES COST 200)
+set_tests_properties(web_player_commentary web_stock_players web_watch_states PROPERTIES COST 200)
 set_tests_properties(web_player_commentary PROPERTIES TIMEOUT 600)
-# These must keep up in real time, so each has the machine to itself, before the others start.
-set_tests_properties(web_player web_real_video web_default_deadlines PROPERTIES RUN_SERIAL ON COST 300)
+# These must keep up in real time, so each has cores to itself.
+set_tests_properties(web_player web_real_video web_default_deadlines PROPERTIES LABELS alone)
