@@ -2,7 +2,7 @@
 // the viewer's own machine stays open while fallbacks are asked too, and the first whole answer is the only
 // one used. tools/player/hedger.h is the same in C++, and docs/players.md gives the rules.
 
-import { attempt, backOff, isFailure } from "./routes.js";
+import { RESERVE, attempt, isFailure, pauseAfter } from "./routes.js";
 import { Standby } from "./standby.js";
 import { CONNECT_MS, MAX_POLL_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
 
@@ -31,8 +31,12 @@ const MAX_EARLY_HEDGES = 2;
 const RECHECK_MS = 200;
 /** After this long without a byte, past `wait`, a request has failed. */
 const DEAD_MS = 10000;
-const MAX_BUDGET = 3;
-const BUDGET_PER_SEGMENT = 0.1;
+/**
+ * What a dial is given before another begins. It is probably in a queue of handshakes, to which a second
+ * would only add. This leaves time within the promise for two sites that are silent.
+ */
+const DIAL_MS = 800;
+const MAX_DOUBLINGS = 3;
 /** For the request itself. It is ended long before, unless fallbacks keep saying "stay". */
 const OWN_SILENCE_MS = 60000;
 
@@ -44,8 +48,8 @@ const patienceOf = ({ headers }) =>
   Math.min(Math.max(parseInt(headers.get("Touchline-Wait") ?? "") || 0, 0), DEAD_MS);
 
 export class HedgedReader {
-  /** Hedges that may be sent before the deadline. Only false alarms use it up. */
-  budget = MAX_BUDGET;
+  /** Some URL has answered a read. */
+  hasRead = false;
   /** The URL that answered last, so a connection to it is probably open. */
   connectedTo = "";
   /**
@@ -76,16 +80,41 @@ export class HedgedReader {
    * @returns {Promise<Result>}
    */
   async read(read, signal) {
-    if (!this.connectedTo) this.standby.refresh();
+    if (!this.hasRead) this.standby.refresh();
+    let answering = ""; // the last URL that answered, if only with an error
     for (let failures = 0; ; failures++) {
-      await backOff(failures, this.routes.count, signal);
+      if (failures > 0) {
+        await pauseAfter(failures, signal);
+        await this.#payForRepeat(answering, failures, signal);
+      }
       const url = this.routes.current;
-      const result = await new HedgedRequest(this, read, signal).result;
+      const request = new HedgedRequest(this, read, signal);
+      const result = await request.result;
       signal.throwIfAborted();
-      if (result || failures + 1 >= this.routes.count) this.setReachable(result !== null);
+      if (result || failures + 1 >= Math.min(this.routes.count, RESERVE + 1))
+        this.setReachable(result !== null);
       if (result) return { ...result, failedOver: result.failedOver || failures > 0 };
-      this.routes.failOver(url);
+      if (request.failure === "refused") answering = url;
+      else if (answering === url) answering = "";
+      // A connection that had worked is more likely to have broken by itself than with its edge.
+      const redials = request.failure === "broke" && !this.standby.alarmed;
+      if (!redials || this.routes.budget.waitMs("optional", url) > 0) this.routes.failOver(url);
     }
+  }
+
+  /**
+   * With no token for a dial, the viewer goes back to an edge that it still has a connection to, or else waits.
+   * @param {string} answering That edge, or "".
+   * @param {number} failures In a row.
+   * @param {AbortSignal} signal
+   */
+  async #payForRepeat(answering, failures, signal) {
+    const { routes } = this;
+    if (routes.current === this.connectedTo || this.standby.isReadyAt(routes.current)) return;
+    // When more edges have failed than two lost sites explain, the next is no more likely to do better.
+    const need = failures > RESERVE ? "optional" : "essential";
+    if (answering && routes.budget.waitMs(need, routes.current) > 0) routes.current = answering;
+    else await routes.budget.take("essential", () => routes.current, signal);
   }
 
   /** @param {boolean} reachable Whether any of the session's URLs answers. */
@@ -94,7 +123,6 @@ export class HedgedReader {
   }
 
   segmentDelivered() {
-    this.budget = Math.min(this.budget + BUDGET_PER_SEGMENT, MAX_BUDGET);
     this.standby.refreshSoon();
   }
 }
@@ -106,6 +134,9 @@ class HedgedRequest {
   /** @type {Promise<Result | null>} Null if the viewer's own machine failed. */
   result = new Promise((resolve) => (this.#resolve = resolve));
 
+  /** How the viewer's own machine failed: with an error of its own, or by the break of a connection that worked. */
+  failure = /** @type {"refused" | "broke" | "other"} */ ("other");
+
   #reader;
   #read;
   #own;
@@ -115,7 +146,7 @@ class HedgedRequest {
   #pending = new Map();
   /** @type {Set<string>} */
   #failed = new Set();
-  /** From then on hedges need no budget, and a "stay" is overruled. */
+  /** From then on hedges are essential, and a "stay" is overruled. */
   #deadline;
   #waitEndsAt;
   /** The machine is known to be slow, so until then only an alarm brings a hedge. */
@@ -125,6 +156,9 @@ class HedgedRequest {
   /** The fallback that last said "stay". */
   #stayAt = "";
   #lateHedges = 0;
+  /** The dials that have had no answer yet, the viewer's own included. */
+  #dials;
+  #lastDialAt = performance.now();
   /** Hedges that were under way then decide how the request ends. */
   #ownFailed = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -143,6 +177,7 @@ class HedgedRequest {
     const now = performance.now();
     const { waitMs, expectedAt, overdueMs = 0 } = read.plan(now);
     const connected = reader.connectedTo === this.#own;
+    this.#dials = Number(!connected && !reader.standby.isReadyAt(this.#own));
     const silentAt = now + waitMs + reader.timeouts.graceMs + (connected ? 0 : CONNECT_MS);
     this.#deadline = Math.max(silentAt, expectedAt - overdueMs + PLAIN_DEADLINE_MS);
     this.#waitEndsAt = now + waitMs;
@@ -176,14 +211,22 @@ class HedgedRequest {
       this.#noteProgress();
       this.#read.onProgress?.(download);
     };
+    const reader = this.#reader;
+    const [sentAt, connected] = [performance.now(), reader.connectedTo === url];
     // Cancelling a request closes its connection, so one on the standby connection is left to end by itself.
-    const signal = url !== this.#own && this.#reader.standby.isReadyAt(url) ? undefined : this.#signal;
+    const signal = url !== this.#own && reader.standby.isReadyAt(url) ? undefined : this.#signal;
     const silenceMs = url === this.#own ? OWN_SILENCE_MS : DEAD_MS;
     const answer = await attempt(url + path, { signal }, waitMs, silenceMs, onProgress).catch(() => null);
+    if (answer && !isFailure(answer) && (this.#read.usable?.(answer) ?? true)) return answer;
+    if (this.#signal.aborted) return null;
+    reader.routes.budget.failed(url, sentAt);
+    if (!answer) reader.standby.lostAt(url);
+    if (url !== this.#own) return null;
+    if (answer || connected) this.failure = answer ? "refused" : "broke";
+    if (reader.connectedTo === url) reader.connectedTo = "";
     // The alarm frees the standby's connection, which saves the fallback a handshake.
-    if (!answer && url === this.#own && !this.#signal.aborted)
-      await this.#reader.standby.ended(this.#stallMs);
-    return answer && !isFailure(answer) && (this.#read.usable?.(answer) ?? true) ? answer : null;
+    if (!answer) await reader.standby.ended(this.#stallMs);
+    return null;
   }
 
   get #stallMs() {
@@ -236,28 +279,65 @@ class HedgedRequest {
   /** Nothing has come in time, from the viewer's own machine or from the last fallback asked. */
   #suspect() {
     const now = performance.now();
-    const { standby, timeouts } = this.#reader;
+    const { routes, standby, timeouts } = this.#reader;
     if (now < this.#patientUntil && (!standby.alarmed || this.#stayAt))
       return this.#wakeAt(this.#patientUntil);
     const deadAt = Math.max(this.#waitEndsAt, this.#progressAt, this.#patientUntil) + DEAD_MS;
-    if (now >= deadAt) return this.#finish(this.#own, null);
-    const late = now >= this.#deadline;
-    const url = this.#nextFallback();
-    const open = this.#pending.size + Number(standby.watching);
-    if (late) {
-      const isLost = (/** @type {string} */ each) =>
-        this.#failed.has(each) || now >= (this.#pending.get(each) ?? Infinity);
-      if (this.#reader.routes.fallbacks(this.#own).every(isLost)) this.#reader.setReachable(false);
-      if (url) this.#hedge(url, this.#stayAt ? 2 : 1);
-      this.#wakeAt(Math.min(now + this.#stallMs * 2 ** Math.min(this.#lateHedges++, 3), deadAt));
-    } else if (url && !this.#stayAt && this.#reader.budget >= 1 && open < MAX_EARLY_HEDGES) {
-      this.#reader.budget--;
-      this.#hedge(url, 1);
-      const answerMs = standby.isReadyAt(url) ? timeouts.graceMs + TAKEOVER_MS : this.#stallMs;
-      this.#wakeAt(Math.min(now + answerMs, this.#deadline));
-    } else {
-      this.#wakeAt(this.#deadline);
+    if (now >= deadAt) {
+      // A silent request is better than none, so it stays open until another can be paid for.
+      const waitMs = routes.budget.waitMs("essential", this.#own);
+      return waitMs > 0 ? this.#wakeAt(now + waitMs) : this.#finish(this.#own, null);
     }
+    const late = now >= this.#deadline;
+    const latest = late ? deadAt : this.#deadline;
+    const url = this.#nextFallback();
+    if (late) this.#noteIfCutOff();
+    else if (!url || this.#stayAt || this.#pending.size + Number(standby.watching) >= MAX_EARLY_HEDGES)
+      return this.#wakeAt(this.#deadline);
+    const allowedAt = url ? this.#allowedAt(url, late ? "essential" : "optional") : now + this.#stallMs;
+    if (allowedAt > now) return this.#wakeAt(Math.min(allowedAt, latest));
+    const earlyMs = standby.isReadyAt(url) ? timeouts.graceMs + TAKEOVER_MS : this.#stallMs;
+    this.#hedge(url, this.#stayAt ? 2 : 1);
+    const answerMs = late ? this.#stallMs * 2 ** Math.min(this.#lateHedges++, MAX_DOUBLINGS) : earlyMs;
+    this.#wakeAt(Math.min(now + answerMs, latest));
+  }
+
+  /** It is if every fallback has failed or is silent, or more of them than two lost sites explain. */
+  #noteIfCutOff() {
+    const fallbacks = this.#reader.routes.fallbacks(this.#own);
+    const now = performance.now();
+    const lost = fallbacks.filter(
+      (url) => this.#failed.has(url) || now >= (this.#pending.get(url) ?? Infinity),
+    );
+    if (lost.length >= Math.min(fallbacks.length, RESERVE)) this.#reader.setReachable(false);
+  }
+
+  /** @param {string} url */
+  #isConnectedTo(url) {
+    return (url === this.#stayAt && !this.#failed.has(url)) || this.#reader.standby.isReadyAt(url);
+  }
+
+  /**
+   * A hedge needs no token if it follows that fallback's alarm or its "stay", on the same connection.
+   * @param {string} url
+   */
+  #isInvitedTo(url) {
+    return (url === this.#stayAt || this.#reader.standby.alarmed) && this.#isConnectedTo(url);
+  }
+
+  /**
+   * When the budget, and the dials that are under way, allow a hedge there. 0 if nothing is in the way.
+   * @param {string} url
+   * @param {import('./routes.js').Need} need
+   */
+  #allowedAt(url, need) {
+    const waitMs = this.#isInvitedTo(url) ? 0 : this.#reader.routes.budget.waitMs(need, url);
+    const paidAt = waitMs && performance.now() + waitMs;
+    if (this.#dials === 0 || this.#isConnectedTo(url)) return paidAt;
+    const givenUntil = this.#lastDialAt + DIAL_MS * 2 ** Math.min(this.#dials - 1, MAX_DOUBLINGS);
+    // Two lost sites can swallow the request and one hedge, so the second must not wait past the deadline.
+    const isSecond = this.#pending.size <= 1 && this.#lateHedges === 0;
+    return Math.max(paidAt, isSecond ? Math.min(givenUntil, this.#deadline) : givenUntil);
   }
 
   #nextFallback() {
@@ -279,7 +359,12 @@ class HedgedRequest {
     const path = this.#read.path(waitMs);
     const query = `${path.includes("?") ? "&" : "?"}hedge=${level}&from=${new URL(this.#own).host}`;
     this.#pending.set(url, performance.now() + waitMs + this.#stallMs);
+    if (!this.#isInvitedTo(url)) this.#reader.routes.budget.spend("essential", url);
+    const dials = Number(!this.#isConnectedTo(url));
+    if (dials) this.#lastDialAt = performance.now();
+    this.#dials += dials;
     const answer = await this.#send(url, path + query, waitMs);
+    this.#dials -= dials;
     this.#pending.delete(url);
     if (this.#signal.aborted) return this.#finish(this.#own, null);
     if (answer?.headers.has("Touchline-Stay")) this.#stay(url, patienceOf(answer));
@@ -321,7 +406,7 @@ class HedgedRequest {
     this.#failed.add(url);
     this.#reader.routes.markFailed(url);
     const next = this.#nextFallback();
-    if (!next || this.#failed.has(next)) return;
+    if (!next || this.#failed.has(next) || this.#allowedAt(next, "essential") > performance.now()) return;
     this.#hedge(next, level);
     this.#wakeAt(performance.now() + this.#stallMs);
   }
@@ -337,13 +422,12 @@ class HedgedRequest {
     const reader = this.#reader;
     const failedOver = url !== this.#own;
     const movedMeanwhile = reader.routes.current !== this.#own; // by a request for another track
+    if (answer && failedOver) reader.routes.budget.share(url);
     if (answer && !movedMeanwhile && (!failedOver || this.#read.isSegment)) {
-      if (failedOver) {
-        reader.budget = MAX_BUDGET;
-        reader.routes.markFailed(this.#own);
-      }
+      if (failedOver) reader.routes.markFailed(this.#own);
       reader.routes.servedBy(url, answer);
       reader.connectedTo = reader.routes.current;
+      reader.hasRead = true;
       if (this.#read.isSegment) reader.patienceMs = patienceOf(answer);
       if (!failedOver) reader.standby.clearAlarm();
       if (!failedOver && answer.status === 204) reader.standby.refreshSoon();

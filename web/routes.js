@@ -1,5 +1,5 @@
 // A session's URLs: which one serves the viewer, and in what order the others are tried. Writes go to one
-// URL at a time from here; hedging.js does the reading.
+// URL at a time from here; hedging.js does the reading. Both pay for their repeats from one budget.
 
 /**
  * @typedef {object} Download A body, as far as it has come.
@@ -19,12 +19,20 @@
  * @property {string} path Under the session's URL, with its query.
  * @property {number} [waitMs] How long a live node may stay silent over it.
  * @property {RequestInit} [init]
+ *
+ * @typedef {"optional" | "essential"} Need What is optional leaves the reserve.
  */
 
 const SILENCE_MS = 500;
 const MAX_SILENCE_MS = 8000;
-const FIRST_BACKOFF_MS = 200;
-const MAX_BACKOFF_MS = 3000;
+const TOKENS = 6;
+/** The tokens that the loss of two sites would take. */
+export const RESERVE = 3;
+const REFILL_MS = 8000;
+/** A session's tracks meet a fault together, so one token takes them all to a URL for this long. */
+const SHARED_MS = 1000;
+const FIRST_PAUSE_MS = 1000;
+const MAX_PAUSE_MS = 4000;
 /** How long a URL that failed, and the others of its site, stay at the end of the order. */
 const AVOID_MS = 30000;
 const MAX_URLS = 8;
@@ -69,15 +77,82 @@ export async function sleep(ms, signal) {
 }
 
 /**
- * Waits after each whole round of failures, twice as long each time, with jitter.
+ * There is no pause while two lost sites could explain the failures. After that it doubles, with jitter, so
+ * that a short outage of the viewer's own line does not take every token.
  * @param {number} failures In a row.
- * @param {number} urlCount
  * @param {AbortSignal} signal
  */
-export async function backOff(failures, urlCount, signal) {
-  if (failures === 0 || failures % urlCount !== 0) return;
-  const backoffMs = Math.min(FIRST_BACKOFF_MS * 2 ** (failures / urlCount - 1), MAX_BACKOFF_MS);
-  await sleep(backoffMs * (0.5 + Math.random()), signal);
+export async function pauseAfter(failures, signal) {
+  if (failures <= RESERVE) return;
+  const pauseMs = Math.min(FIRST_PAUSE_MS * 2 ** (failures - RESERVE - 1), MAX_PAUSE_MS);
+  await sleep(pauseMs * (1 - Math.random() / 2), signal);
+}
+
+/**
+ * What one viewer may add to an edge's work when things go wrong. A dial, a hedge and a repeated write each
+ * take a token. Only the clock gives tokens back, so a success between two failures earns nothing.
+ * tools/player/retry_budget.h is the same in C++.
+ */
+export class RetryBudget {
+  /** Each viewer's tokens come at moments of its own, so those whom a fault hit together do not retry together. */
+  #firstTickAt = performance.now() - Math.random() * REFILL_MS;
+  #fullAtTick = 0;
+  /** @type {Map<string, number>} By URL. */
+  #paidAt = new Map();
+
+  /**
+   * Until there is a token for that, or 0.
+   * @param {Need} need
+   * @param {string} url
+   */
+  waitMs(need, url) {
+    if (this.#isPaid(url)) return 0;
+    const usable = need === "essential" ? TOKENS : TOKENS - RESERVE;
+    return Math.max(this.#firstTickAt + (this.#fullAtTick - usable + 1) * REFILL_MS - performance.now(), 0);
+  }
+
+  /**
+   * Takes a token if there is one for that.
+   * @param {Need} need
+   * @param {string} url
+   */
+  spend(need, url) {
+    if (this.#isPaid(url)) return true;
+    if (this.waitMs(need, url) > 0) return false;
+    const tick = Math.floor((performance.now() - this.#firstTickAt) / REFILL_MS);
+    this.#fullAtTick = Math.max(this.#fullAtTick, tick) + 1;
+    this.share(url);
+    return true;
+  }
+
+  /**
+   * Waits for a token, and takes it.
+   * @param {Need} need
+   * @param {() => string} url It may change meanwhile. "" if no other request may share the token.
+   * @param {AbortSignal} signal
+   */
+  async take(need, url, signal) {
+    while (!this.spend(need, url())) await sleep(Math.min(this.waitMs(need, url()), SHARED_MS / 2), signal);
+  }
+
+  /** @param {string} url The session's other requests may follow one that has gone there. */
+  share(url) {
+    if (url) this.#paidAt.set(url, performance.now());
+  }
+
+  /**
+   * A request has failed, so the next one there needs a token of its own.
+   * @param {string} url
+   * @param {number} sentAt
+   */
+  failed(url, sentAt) {
+    if ((this.#paidAt.get(url) ?? Infinity) <= sentAt) this.#paidAt.delete(url);
+  }
+
+  /** @param {string} url */
+  #isPaid(url) {
+    return performance.now() - (this.#paidAt.get(url) ?? -Infinity) < SHARED_MS;
+  }
 }
 
 /** @param {Uint8Array<ArrayBuffer>[]} pieces */
@@ -136,6 +211,7 @@ export class Routes {
   #sites = new Map();
   /** @type {Map<string, number>} */
   #failedAt = new Map();
+  budget = new RetryBudget();
 
   /**
    * @param {string[]} urls As a join gave them.
@@ -223,23 +299,34 @@ export class Routes {
    * never gives up, and never moves the viewer.
    * @param {(conflict: boolean) => Question} question Called afresh for each attempt, and told if the last got 409.
    * @param {AbortSignal} signal
+   * @param {Need} need Of each repeat.
    * @returns {Promise<Answer>}
    */
-  async ask(question, signal) {
-    /** @type {string[]} */
-    let untried = [];
+  async ask(question, signal, need) {
+    let viewerAt = this.current;
+    let untried = this.inOrder();
+    const next = () => {
+      // A viewer who has moved has found a machine that works.
+      if (untried.length === 0 || viewerAt !== this.current) untried = this.inOrder();
+      viewerAt = this.current;
+      return untried[0];
+    };
     let conflict = false;
     for (let failures = 0; ; failures++) {
-      await backOff(failures, this.count, signal);
-      if (untried.length === 0) untried = this.inOrder();
       // If every node seems silent, it is more likely that the viewer's own link is slow.
-      const silenceMs = Math.min(SILENCE_MS * 2 ** Math.floor(failures / this.count), MAX_SILENCE_MS);
+      const rounds = Math.floor(failures / Math.min(this.count, RESERVE));
+      const silenceMs = Math.min(SILENCE_MS * 2 ** rounds, MAX_SILENCE_MS);
       const { path, waitMs = 0, init } = question(conflict);
-      const url = untried.shift() + path;
-      const answer = await attempt(url, { ...init, signal }, waitMs, silenceMs).catch(() => null);
+      const url = next();
+      untried.shift();
+      const sentAt = performance.now();
+      const answer = await attempt(url + path, { ...init, signal }, waitMs, silenceMs).catch(() => null);
       signal.throwIfAborted();
       conflict = answer?.status === 409;
       if (answer && !isFailure(answer) && !conflict) return answer;
+      this.budget.failed(url, sentAt);
+      await pauseAfter(failures + 1, signal);
+      await this.budget.take(need, init?.method ? () => "" : next, signal); // a write has a token to itself
     }
   }
 }

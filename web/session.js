@@ -18,7 +18,17 @@ import {
   topRenditionOf,
   urlsIn,
 } from "./playlist.js";
-import { Refusal, Routes, attempt, concatenate, jsonOf, problemOf, sleep, textOf } from "./routes.js";
+import {
+  Refusal,
+  RetryBudget,
+  Routes,
+  attempt,
+  concatenate,
+  jsonOf,
+  problemOf,
+  sleep,
+  textOf,
+} from "./routes.js";
 import { SEGMENT_MS, Timeouts } from "./timeouts.js";
 
 /**
@@ -86,6 +96,8 @@ export async function join({ edge, match, token, choices, signal, onWait }) {
   const path = `/v1/matches/${encodeURIComponent(match)}/sessions`;
   /** @type {(at: string, silenceMs: number) => Promise<Answer | null>} */
   const post = (at, silenceMs) => attempt(at.replace(/\/$/, "") + path, init, 0, silenceMs).catch(() => null);
+  const budget = new RetryBudget();
+  budget.spend("essential", edge);
   for (;;) {
     const answer = await post(edge, JOIN_SILENCE_MS);
     if (answer && answer.status < 500 && answer.status !== 429) return new Session(jsonOf(insist(answer)));
@@ -94,9 +106,12 @@ export async function join({ edge, match, token, choices, signal, onWait }) {
       if (other?.status === 201) return new Session(jsonOf(other));
     }
     signal?.throwIfAborted();
-    const seconds = Number(answer?.headers.get("Retry-After")) || 1 + 4 * Math.random();
+    // An edge that has answered has said where to ask, and when.
+    const dialS = answer ? 0 : budget.waitMs("essential", edge) / 1000;
+    const seconds = Math.max(Number(answer?.headers.get("Retry-After")) || 1 + 4 * Math.random(), dialS);
     onWait?.(seconds, answer?.headers.get("Touchline-Load") === "full");
     await sleep(seconds * 1000, signal);
+    if (!answer) await budget.take("essential", () => edge, signal ?? new AbortController().signal);
   }
 }
 
@@ -316,7 +331,7 @@ export class Session {
   async subtitles(path, signal) {
     if (path.endsWith(".vtt")) {
       const question = { path: `/${path}`, waitMs: 1000 * this.segmentS, init: {} }; // it may wait for the next segment
-      const answer = await this.#routes.ask(() => question, this.#until(signal));
+      const answer = await this.#routes.ask(() => question, this.#until(signal), "optional");
       return (answer.status === 200 ? answer.body : new TextEncoder().encode("WEBVTT\n")).buffer;
     }
     const least = Number(path.match(/_HLS_msn=(\d+)/)?.[1] ?? 0);
@@ -690,15 +705,16 @@ export class Session {
    * @param {string} path
    * @param {(conflict: boolean) => object} value Called afresh for each attempt, and told if the last got 409.
    * @param {AbortSignal} signal
+   * @param {import('./routes.js').Need} need
    */
-  #write(method, path, value, signal = this.#left.signal) {
+  #write(method, path, value, signal = this.#left.signal, need = "essential") {
     const headers = { "Content-Type": "application/json" };
     const question = (/** @type {boolean} */ conflict) => ({
       path,
       init: { method, headers, body: JSON.stringify(value(conflict)) },
       waitMs: WRITE_WAIT_MS,
     });
-    return this.#routes.ask(question, signal);
+    return this.#routes.ask(question, signal, need);
   }
 
   /** Times the oldest receipt, and posts them all if it is still unconfirmed then. */
@@ -718,10 +734,14 @@ export class Session {
   /** @param {AbortSignal} signal */
   async #postReceipts(signal) {
     const oldest = () => ({ receipts: this.#oldestReceipts(RECEIPTS_A_POST) });
+    // While video is asked for, receipts ride on those requests too.
+    const need = this.#reader.hasRead && !this.#left.signal.aborted ? "optional" : "essential";
     while (this.#receipts.size > 0) {
-      const answer = await this.#write("POST", "/acks", oldest, signal);
-      this.#confirm(jsonOf(insist(answer)).acked);
+      const { acked } = jsonOf(insist(await this.#write("POST", "/acks", oldest, signal, need)));
+      this.#confirm(acked);
       if (this.#receipts.size > 0) await sleep(POLL_MS, signal);
+      if (this.#receipts.size > 0 && acked.length === 0)
+        await this.#routes.budget.take(need, () => "", signal);
     }
   }
 

@@ -55,6 +55,11 @@ export class Standby extends EventTarget {
     return url === this.url && ["idle", "alarmed"].includes(this.#state);
   }
 
+  /** @param {string} url A request there has had no answer, so any idle connection to it is gone. */
+  lostAt(url) {
+    if (this.isReadyAt(url)) this.#state = "closed";
+  }
+
   /** @param {number} ms For this long, refresh() does nothing. */
   postpone(ms) {
     this.#postponedUntil = performance.now() + ms;
@@ -99,6 +104,8 @@ export class Standby extends EventTarget {
     if (!url || this.alarmed || this.#left.aborted || performance.now() < this.#postponedUntil) return;
     const unchanged = url === this.url && current === this.#watched;
     if (unchanged && (this.watching || performance.now() < this.#askAgainAt)) return;
+    // Each answer from the viewer's own machine brings another try.
+    if (!this.isReadyAt(url) && !this.#routes.budget.spend("optional", url)) return;
     this.url = url;
     this.#watched = current;
     this.#hold();

@@ -306,6 +306,26 @@ TEST_F(Patience, AViewerWhoseConnectionAloneBreaksFailsOverAtOnceOnItsStandbys) 
   EXPECT_EQ(connections, before);
 }
 
+TEST_F(Patience, AViewerWhoseConnectionsAllBreakDialsItsOwnMachineOnceBeforeAnyOther) {
+  const int before = connections;
+  answer("a 5.m4s", {}, 0);
+  answer("b 5.m4s", {}, 0);
+  EXPECT_TRUE(last("a 5.m4s").done);
+  EXPECT_EQ(connections, before + 1);
+  answer("a 5.m4s", {}, 0);
+  EXPECT_TRUE(last("c 5.m4s").done);
+}
+
+TEST_F(Patience, AFallbackThatHasSaidToStayIsAskedAgainOnTheSameConnection) {
+  run_until_hedged();
+  answer("c 5.m4s hedge=1", {stay});
+  answer("a 5.m4s", {}, 200);
+  const int before = connections;
+  run_until_hedged();
+  EXPECT_EQ(hedges().back(), "c 6.m4s hedge=1");
+  EXPECT_EQ(connections, before);
+}
+
 TEST_F(Patience, AViewerWhoIsRedirectedToItsStandbySwapsItsTwoConnections) {
   const int before = connections;
   answer("a 5.m4s", {{"Location", "http://b/v1/s/T/5.m4s"}}, 307);

@@ -49,7 +49,7 @@ function scripted(t) {
     const request = { host, name, wait: Number(searchParams.get("wait")), open: true };
     requests.push(request);
     return new Promise((resolve, reject) => {
-      request.resolve = resolve;
+      Object.assign(request, { resolve, reject });
       init.signal?.addEventListener("abort", reject);
     }).finally(() => (request.open = false));
   });
@@ -211,6 +211,71 @@ test("when nothing answers at all, the request fails and goes to the next URL", 
   await pass(1500);
   assert.ok(!last("a 5.m4s").open);
   assert.ok((last("b 5.m4s") ?? last("c 5.m4s")).open);
+});
+
+/** Answers each request as it comes, for that long. `how` gives a status, 0 to break, or nothing to stay silent. */
+async function answerAll({ requests, pass }, ms, how) {
+  const from = requests.length - 1;
+  for (let left = ms; left > 0; left -= 50) {
+    for (const request of requests.filter(({ open, seen }) => open && !seen)) {
+      request.seen = true;
+      const status = how(request);
+      if (status === 0) request.reject(new TypeError("reset"));
+      else if (status) request.resolve({ status, headers: new Headers(), url: "" });
+    }
+    await pass(50);
+  }
+  return requests.slice(from + 1);
+}
+
+for (const [fault, status] of [
+  ["refuses connections", 0],
+  ["is silent", undefined],
+]) {
+  test(`while every edge ${fault}, video and receipts together dial once in 8 s`, async (t) => {
+    const world = scripted(t);
+    world.session.segment(5, signal);
+    world.session.acknowledge(3, "R3");
+    await answerAll(world, 40000, () => status);
+    const made = await answerAll(world, 160000, () => status);
+    assert.ok(made.length >= 15 && made.length <= 21, `${made.length} requests`);
+  });
+}
+
+test("a segment between two failures earns no token", async (t) => {
+  const world = scripted(t);
+  (async () => {
+    for (let number = 5; ; number++) await world.session.segment(number, signal);
+  })();
+  let asked = 0;
+  const how = ({ name }) => (name.includes("standby") || asked++ % 2 ? 0 : 200);
+  await answerAll(world, 24000, how);
+  const made = await answerAll(world, 80000, how);
+  assert.ok(made.length <= 2 * 11, `${made.length} requests`);
+});
+
+test("with no token left, it asks the edge that refuses it again, and is served within 4 s of its return", async (t) => {
+  const world = scripted(t);
+  const segment = world.session.segment(5, signal);
+  const refuse = ({ name }) => (name.includes("standby") ? 0 : 503);
+  await answerAll(world, 40000, refuse);
+  const hosts = (await answerAll(world, 80000, refuse)).map(({ host }) => host);
+  assert.ok(hosts.filter((host, at) => at > 0 && host !== hosts[at - 1]).length <= 11, hosts.join(""));
+  await answerAll(world, 4100, () => 200);
+  assert.ok(await Promise.race([segment, turn()]));
+});
+
+test("when only its connection breaks, it dials its own machine again", async (t) => {
+  const { session, last, answer, pass } = scripted(t);
+  session.segment(5, signal);
+  await answer("b standby", {});
+  await answer("a 5.m4s", {});
+  last("a 5.m4s").reject(new TypeError("reset"));
+  await pass(20);
+  assert.ok(last("a 5.m4s").open);
+  last("a 5.m4s").reject(new TypeError("refused"));
+  await pass(20);
+  assert.ok(last("b 5.m4s").open);
 });
 
 test("a player that is behind does not fetch a segment twice", async (t) => {

@@ -19,8 +19,10 @@ constexpr millis recheck_ms = 200;
 /// After this long without a byte, past `wait`, a request has failed.
 constexpr millis dead_ms = 10'000;
 constexpr std::size_t max_early_hedges = 2;
-constexpr unsigned max_redirects = 4;
-constexpr double budget_per_segment = 0.1;
+/// What a dial is given before another begins. It is probably in a queue of handshakes, to which a second
+/// would only add. This leaves time within the promise for two sites that are silent.
+constexpr millis dial_ms = 800;
+constexpr unsigned max_doublings = 3;
 
 }  // namespace
 
@@ -30,19 +32,30 @@ millis patience_of(const http::client_response& response) {
   return absl::SimpleAtoi({text.data(), text.size()}, &wait_ms) ? std::clamp<millis>(wait_ms, 0, dead_ms) : 0;
 }
 
-hedger::hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner& viewer,
+hedger::hedger(viewer_group& group, routes& urls, retry_budget& budget, const timeouts& learnt, owner& viewer,
                viewer_observer& observer)
     : clock_(group.loop()),
       routes_(urls),
+      budget_(budget),
       timeouts_(learnt),
       viewer_(viewer),
       observer_(observer),
       timer_(clock_),
-      standby_(group, urls, std::bind_front(&owner::open_connection, &viewer),
-               std::bind_front(&owner::session_path, &viewer), [this] { standby_ended(); }) {}
+      standby_(
+          group, urls,
+          [this](const std::string& origin) {
+            if (origin == kept_origin()) {
+              return std::move(kept_);
+            }
+            return budget_.spend(need::optional) ? viewer_.open_connection(origin) : nullptr;
+          },
+          std::bind_front(&owner::session_path, &viewer), [this] { standby_ended(); }) {}
 
-void hedger::watch(const edge_connection& own, const request_plan& plan, bool new_connection) {
+void hedger::watch(const edge_connection& own, const request_plan& plan, connection_source source) {
+  const bool new_connection = source != connection_source::reused;
   own_ = &own;
+  dials_ = source == connection_source::dialled ? 1 : 0;
+  last_dial_ms_ = clock_.now_ms();
   wait_ends_ms_ = std::max(clock_.now_ms() + plan.wait_ms, plan.expected_ms);
   const millis silent_ms = wait_ends_ms_ + timeouts_.grace_ms() + (new_connection ? connect_ms : 0);
   deadline_ms_ = std::max(silent_ms, plan.expected_ms - plan.overdue_ms + plain_deadline_ms);
@@ -108,7 +121,9 @@ void hedger::stop() {
   timer_.stop();
   own_ = nullptr;
   for (auto& each : hedges_) {
-    standby_.give_back(std::move(each));
+    if (!standby_.give_back(each) && !each->busy()) {
+      keep(std::move(each));
+    }
   }
   hedges_.clear();
   failed_.clear();
@@ -120,10 +135,20 @@ void hedger::stop() {
 void hedger::close() {
   stop();
   standby_.close();
+  kept_.reset();
+}
+
+void hedger::keep(std::unique_ptr<edge_connection> idle) {
+  if (idle->is_open()) {
+    kept_ = std::move(idle);
+  }
+}
+
+std::unique_ptr<edge_connection> hedger::take_connection(const std::string& origin) {
+  return origin == kept_origin() ? std::move(kept_) : standby_.take(origin);
 }
 
 void hedger::segment_delivered() {
-  budget_ = std::min(budget_ + budget_per_segment, max_budget);
   standby_.refresh_soon();
 }
 
@@ -175,23 +200,37 @@ void hedger::suspect() {
   }
   const millis dead_at_ms = std::max({wait_ends_ms_, progress_ms, patient_until_ms_}) + dead_ms;
   if (now_ms >= dead_at_ms) {
-    stop();
-    viewer_.request_died();
+    // A silent request is better than none, so it stays open until another can be paid for.
+    if (const millis wait_ms = budget_.wait_ms(need::essential); wait_ms > 0) {
+      wake_at(now_ms + wait_ms);
+    } else {
+      stop();
+      viewer_.request_died();
+    }
     return;
   }
+  hedge_if_allowed(dead_at_ms);
+}
+
+void hedger::hedge_if_allowed(millis dead_at_ms) {
+  const millis now_ms = clock_.now_ms();
+  const bool late = now_ms >= deadline_ms_;
+  const millis latest_ms = late ? dead_at_ms : deadline_ms_;
   const std::string origin = next_fallback();
-  if (now_ms >= deadline_ms_) {
-    if (!origin.empty()) {
-      send(origin, stay_at_.empty() ? claim::silent : claim::unreachable);
-    }
-    wake_at(std::min(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)), dead_at_ms));
-  } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 &&
-             pending() + (standby_.watching() ? 1 : 0) < max_early_hedges) {
-    --budget_;
-    const millis answer_ms = send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms();
-    wake_at(std::min(now_ms + answer_ms, deadline_ms_));
-  } else {
+  if (!late && (origin.empty() || !stay_at_.empty() ||
+                pending() + (standby_.watching() ? 1 : 0) >= max_early_hedges)) {
     wake_at(deadline_ms_);
+  } else if (origin.empty()) {
+    wake_at(std::min(now_ms + stall_ms(), latest_ms));
+  } else if (const millis at_ms = allowed_at_ms(origin, late ? need::essential : need::optional);
+             at_ms > now_ms) {
+    wake_at(std::min(at_ms, latest_ms));
+  } else if (late) {
+    pay_and_send(origin, stay_at_.empty() ? claim::silent : claim::unreachable);
+    wake_at(std::min(now_ms + (stall_ms() << std::min(late_hedges_++, max_doublings)), latest_ms));
+  } else {
+    const bool was_open = pay_and_send(origin, claim::silent);
+    wake_at(std::min(now_ms + (was_open ? timeouts_.grace_ms() + takeover_ms : stall_ms()), latest_ms));
   }
 }
 
@@ -214,25 +253,60 @@ std::string hedger::next_fallback() const {
   return origins.empty() ? "" : origins.front();
 }
 
+bool hedger::is_connected_to(const std::string& origin) const {
+  return origin == kept_origin() || (!standby_.watching() && standby_.is_ready_at(origin)) ||
+         std::ranges::any_of(hedges_, [&](const auto& each) {
+           return !each->busy() && each->is_open() && each->origin() == origin;
+         });
+}
+
+bool hedger::is_invited_to(const std::string& origin) const {
+  return (origin == stay_at_ || (standby_.alarmed() && origin == standby_.origin())) &&
+         is_connected_to(origin);
+}
+
+millis hedger::allowed_at_ms(const std::string& origin, need level) const {
+  const millis paid_ms = clock_.now_ms() + (is_invited_to(origin) ? 0 : budget_.wait_ms(level));
+  if (dials_ == 0 || is_connected_to(origin)) {
+    return paid_ms;
+  }
+  // Two lost sites can swallow the request and one hedge, so the second must not wait past the deadline.
+  const millis given_ms = last_dial_ms_ + (dial_ms << std::min(dials_ - 1, max_doublings));
+  return std::max(paid_ms, pending() <= 1 && late_hedges_ == 0 ? std::min(given_ms, deadline_ms_) : given_ms);
+}
+
+bool hedger::pay_and_send(const std::string& origin, claim reason) {
+  if (!is_invited_to(origin)) {
+    budget_.spend(need::essential);
+  }
+  return send(origin, reason);
+}
+
 bool hedger::send(const std::string& origin, claim reason, unsigned redirects) {
   auto sent = std::ranges::find_if(
       hedges_, [&](const auto& each) { return !each->busy() && each->origin() == origin; });
   if (sent == hedges_.end()) {
-    std::unique_ptr<edge_connection> ready = standby_.watching() ? nullptr : standby_.take(origin);
+    std::unique_ptr<edge_connection> ready = is_connected_to(origin) ? take_connection(origin) : nullptr;
     sent = hedges_.insert(hedges_.end(), ready ? std::move(ready) : viewer_.open_connection(origin));
   }
   const bool was_open = (*sent)->is_open();
+  if (!was_open) {
+    ++dials_;
+    last_dial_ms_ = clock_.now_ms();
+  }
   // A 204 from a fallback moves the viewer, so it must not come before that of a machine that is alive.
   std::string& target =
       viewer_.segment_target(hedge_wait_ms + std::max<millis>(wait_ends_ms_ - clock_.now_ms(), 0));
   target += fmt::format("&hedge={}&from={}", static_cast<int>(reason), host_of(own_->origin()));
   observer_.hedged(origin);
   (*sent)->send({.target = target, .timeout_ms = request_timeout_ms},
-                std::bind_front(&hedger::answered, this, sent, reason, redirects));
+                std::bind_front(&hedger::answered, this, sent, reason, redirects, !was_open));
   return was_open;
 }
 
-void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response) {
+void hedger::answered(hedge sent, claim reason, unsigned redirects, bool dialled,
+                      const http::client_response& response) {
+  dials_ -= dialled ? 1 : 0;
   const std::string origin = (*sent)->origin();
   if (!response.header("Touchline-Stay").empty()) {
     observer_.told_to_stay(origin);
@@ -250,13 +324,15 @@ void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::
   const std::string location = http::split_url(response.header("Location")).origin;
   if (response.status == 200 || response.status == 204 || is_final_refusal(response.status)) {
     stop();
-    budget_ = max_budget;
     routes_.mark_failed(routes_.current(), clock_.now_ms());
     routes_.move_to(origin);
     viewer_.hedge_won(std::move(connection), response);
   } else if (response.status == 307 && !location.empty() && redirects < max_redirects) {
     send(location, reason, redirects + 1);
   } else {
+    if (response.status != 0) {
+      keep(std::move(connection));
+    }
     replace(origin, reason);
     fail_if_nothing_is_left();
   }
@@ -280,7 +356,7 @@ void hedger::stay(const std::string& origin, millis patience_ms) {
   }
   // A machine may have gone silent so lately that the fallback did not know yet.
   timer_.once(recheck_ms, [this] {
-    if (last_progress_ms() == 0) {
+    if (last_progress_ms() == 0 && is_invited_to(stay_at_)) {
       send(stay_at_, claim::silent);
     }
     wake_at(deadline_ms_);
@@ -290,8 +366,9 @@ void hedger::stay(const std::string& origin, millis patience_ms) {
 void hedger::replace(const std::string& origin, claim reason) {
   failed_.push_back(origin);
   routes_.mark_failed(origin, clock_.now_ms());
-  if (const std::string next = next_fallback(); !next.empty() && !has_failed(next)) {
-    send(next, reason);
+  if (const std::string next = next_fallback();
+      !next.empty() && !has_failed(next) && allowed_at_ms(next, need::essential) <= clock_.now_ms()) {
+    pay_and_send(next, reason);
     wake_at(clock_.now_ms() + stall_ms());
   }
 }

@@ -44,13 +44,17 @@ void standby::refresh(std::unique_ptr<edge_connection> spare) {
     refresh_soon();  // a handshake can wait
     return;
   }
+  std::unique_ptr<edge_connection> next = take(fallbacks.front());
+  if (!next) {
+    next = spare && spare->origin() == fallbacks.front() ? std::move(spare) : open_(fallbacks.front());
+  }
+  if (!next) {
+    return;  // each answer from the viewer's own machine brings another try
+  }
   origin_ = fallbacks.front();
   watched_ = routes_.current();
-  connection_ = take(origin_);
+  connection_ = std::move(next);
   ask_again_ms_ = now_ms + wait_ms - silence_ms;
-  if (!connection_) {
-    connection_ = spare && spare->origin() == origin_ ? std::move(spare) : open_(origin_);
-  }
   state_ = state::held;
   connection_->send(
       {.target = fmt::format("{}/standby?wait={}&from={}", session_path_(), wait_ms, host_of(watched_)),
@@ -79,9 +83,13 @@ void standby::clear_alarm() {
   }
 }
 
+bool standby::is_ready_at(const std::string& origin) const {
+  return connection_ && connection_->origin() == origin && connection_->is_open() &&
+         (!connection_->busy() || state_ == state::held);
+}
+
 std::unique_ptr<edge_connection> standby::take(const std::string& origin) {
-  if (!connection_ || connection_->origin() != origin || !connection_->is_open() ||
-      (connection_->busy() && state_ != state::held)) {
+  if (!is_ready_at(origin)) {
     return nullptr;
   }
   if (state_ == state::held) {
@@ -92,11 +100,13 @@ std::unique_ptr<edge_connection> standby::take(const std::string& origin) {
   return std::move(connection_);
 }
 
-void standby::give_back(std::unique_ptr<edge_connection> connection) {
-  if (!connection_ && connection->origin() == origin_ && connection->is_open()) {
-    connection->ignore_answer();
-    connection_ = std::move(connection);
+bool standby::give_back(std::unique_ptr<edge_connection>& connection) {
+  if (connection_ || connection->origin() != origin_ || !connection->is_open()) {
+    return false;
   }
+  connection->ignore_answer();
+  connection_ = std::move(connection);
+  return true;
 }
 
 void standby::close() {

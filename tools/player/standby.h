@@ -18,7 +18,8 @@ namespace touchline::player {
 
 class standby {
  public:
-  using opener = std::function<std::unique_ptr<edge_connection>(std::string origin)>;
+  /// Null if the viewer cannot afford one.
+  using opener = std::function<std::unique_ptr<edge_connection>(const std::string& origin)>;
 
   /// `on_end` hears when it stops watching, with an alarm or without.
   standby(viewer_group& group, routes& urls, opener open, std::function<std::string_view()> session_path,
@@ -45,10 +46,13 @@ class standby {
   [[nodiscard]] bool alarmed() const { return state_ == state::alarmed && watched_ == routes_.current(); }
   void clear_alarm();
 
-  /// Null unless it is to this origin, and would serve a request at once. It no longer watches after that.
+  /// Whether its connection is to this origin, and would serve a request at once.
+  [[nodiscard]] bool is_ready_at(const std::string& origin) const;
+  /// That connection, or null. It no longer watches after that.
   std::unique_ptr<edge_connection> take(const std::string& origin);
-  /// Keeps the connection of a hedge that is no longer wanted, if it is to the first fallback.
-  void give_back(std::unique_ptr<edge_connection> connection);
+  /// Takes the connection of a hedge that is no longer wanted, if it is to the first fallback. Says if it
+  /// did.
+  bool give_back(std::unique_ptr<edge_connection>& connection);
   void close();
 
  private:

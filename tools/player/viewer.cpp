@@ -60,11 +60,12 @@ viewer::viewer(viewer_group& group, viewer_observer& observer, player_kind kind)
       observer_(observer),
       http_(group.http()),
       session_(group, observer),
-      hedger_(group, session_.urls(), timeouts_, *this, observer),
+      hedger_(group, session_.urls(), session_.budget(), timeouts_, *this, observer),
       timer_(group.loop()),
       kind_(kind) {
   if (kind != player_kind::released) {
     session_.number_attempts();
+    session_.keep_budget(kind == player_kind::live ? budget_for::all : budget_for::writes);
     http_.tls_sessions = http::make_tls_session_cache();
   }
 }
@@ -88,7 +89,7 @@ void viewer::lose_connection() {
     const bool in_flight = (connection_ && connection_->busy()) || (cdn_ && cdn_->busy());
     cdn_.reset();
     disconnect();
-    fail_over();
+    recover_from_break();
     if (in_flight) {
       timer_.stop();
       request_soon();
@@ -153,13 +154,17 @@ std::string& viewer::segment_target(millis wait_ms) {
 }
 
 void viewer::request_live_segment(millis unread_ms) {
-  const bool new_connection = connect(session_.origin());
   if (kind_ == player_kind::released) {
+    connect(session_.origin());
     const millis wait_ms = released_timeouts_.wait_ms(group_.loop().wall_ms());
     send<&viewer::segment_answered>(
         {.target = segment_target(wait_ms),
          .timeout_ms = std::max(wait_ms, unread_ms) + released_timeouts::silence_ms});
+  } else if (!connect_within_budget()) {
+    request_after(session_.budget().wait_ms(need::essential));
+    return;
   } else {
+    const bool new_connection = source_ != connection_source::reused;
     const millis now_ms = group_.loop().now_ms();
     request_plan plan = timeouts_.plan(now_ms, history_);
     plan.expected_ms = std::max(plan.expected_ms, now_ms + unread_ms);
@@ -169,7 +174,7 @@ void viewer::request_live_segment(millis unread_ms) {
     wait_ends_ms_ = new_connection || unread_ms > 0 ? std::nullopt : std::optional(now_ms + wait_ms);
     send<&viewer::live_request_answered>(
         {.target = segment_target(wait_ms), .timeout_ms = hedger::request_timeout_ms});
-    hedger_.watch(*connection_, plan, new_connection);
+    hedger_.watch(*connection_, plan, source_);
   }
   if (unread_ms > 0) {
     connection_->pause_reading(true);
@@ -207,15 +212,43 @@ std::unique_ptr<edge_connection> viewer::open_connection(std::string origin) {
   return group_.network().connect(std::move(origin), http_, round_trip_ms);
 }
 
-bool viewer::connect(const std::string& origin) {
+bool viewer::find_connection(const std::string& origin) {
+  source_ = connection_source::reused;
   if (connection_ && connection_->is_open() && connection_->origin() == origin) {
-    return false;
+    return true;
   }
-  connection_ = hedger_.take_standby(origin);
-  if (!connection_) {
+  std::unique_ptr<edge_connection> adopted = hedger_.take_connection(origin);
+  source_ = adopted ? connection_source::adopted : connection_source::dialled;
+  if (adopted) {
+    connection_ = std::move(adopted);
+  }
+  return source_ == connection_source::adopted;
+}
+
+void viewer::connect(const std::string& origin) {
+  if (!find_connection(origin)) {
     connection_ = open_connection(origin);
   }
-  return true;
+}
+
+bool viewer::connect_within_budget() {
+  const bool sent_on = std::exchange(sent_on_, false);
+  if (find_connection(session_.origin())) {
+    return true;
+  }
+  const std::string back =
+      connection_ && connection_->is_open() ? connection_->origin() : hedger_.kept_origin();
+  // When more edges have failed than two lost sites explain, the next is no more likely to do better.
+  const need level = !back.empty() && failures_ > retry_budget::reserve ? need::optional : need::essential;
+  if (sent_on || session_.budget().spend(level)) {
+    connection_ = open_connection(session_.origin());
+    return true;
+  }
+  if (back.empty()) {
+    return false;
+  }
+  session_.urls().move_to(back);
+  return find_connection(back);
 }
 
 void viewer::connect_stock() {
@@ -248,6 +281,7 @@ void viewer::hedge_won(std::unique_ptr<edge_connection> connection, const http::
 }
 
 void viewer::request_died() {
+  source_ = connection_source::dialled;  // its machine has had its chance
   take_failure({});
 }
 
@@ -261,6 +295,8 @@ void viewer::segment_answered(const http::client_response& response) {
     return;
   }
   failures_ = 0;
+  redirects_ = 0;
+  broken_from_.clear();
   session_.urls().served(response.header("Touchline-Site"));
   session_.confirm(response.header("Touchline-Acked"));
   heed_move(response);
@@ -360,7 +396,7 @@ void viewer::take_failure(const http::client_response& response) {
   const segment_number asked = next_;
   observer_.undelivered(asked, status, origin);
   if (next_ != asked) {
-    retry();
+    retry(false);
     return;
   }
   if (is_final_refusal(status)) {
@@ -369,18 +405,39 @@ void viewer::take_failure(const http::client_response& response) {
     return;
   }
   if (location.empty()) {
-    fail_over();
+    status == 0 && source_ != connection_source::dialled ? recover_from_break() : fail_over();
+    if (status != 0 && kind_ == player_kind::live && watching()) {
+      hedger_.keep(std::move(old));
+    }
   } else if (kind_ == player_kind::stock) {
     detour_ = location;
   } else {
     session_.urls().move_to(location);
     history_.failed_over = true;
     if (kind_ == player_kind::live && watching()) {
-      connection_ = hedger_.take_standby(location);  // before the next standby replaces it
+      connection_ = hedger_.take_connection(location);  // before the next standby replaces it
       hedger_.machine_assigned(std::move(old));
     }
   }
-  retry();
+  retry(!location.empty());
+}
+
+/// A failover on the standby's connection costs no handshake. If a dial is needed anyway, it goes to the
+/// viewer's own machine first. That is probably well, and then no other has to take the viewer over.
+void viewer::recover_from_break() {
+  const std::string own = broken_from_.empty() ? session_.origin() : std::exchange(broken_from_, {});
+  if (kind_ != player_kind::live || session_.budget().wait_ms(need::optional) > 0) {
+    fail_over();
+  } else if (hedger_.has_spare()) {
+    broken_from_ = own;
+    fail_over();
+  } else {
+    history_.failed_over = true;
+    if (own != session_.origin()) {
+      session_.urls().mark_failed(session_.origin(), group_.loop().now_ms());
+      session_.urls().move_to(own);
+    }
+  }
 }
 
 void viewer::fail_over() {
@@ -400,8 +457,14 @@ void viewer::heed_move(const http::client_response& response) {
   }
 }
 
-void viewer::retry() {
-  // A redirect counts as a failure too, so that a loop of them cannot spin.
+void viewer::retry(bool redirected) {
+  if (kind_ == player_kind::live) {
+    sent_on_ = redirected && ++redirects_ <= max_redirects;
+    const millis pause_ms = sent_on_ ? 0 : pause_after_ms(++failures_, group_);
+    pause_ms > 0 ? request_after(pause_ms) : request_soon();
+    return;
+  }
+  // Other players keep no budget. A redirect counts as a failure too, so that a loop of them cannot spin.
   const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.urls().count(), 2));
   if (++failures_ % round == 0) {
     request_after(group_.backoff_ms(failures_ / round));

@@ -92,8 +92,13 @@ class viewer : private hedger::owner {
   void request_live_segment(millis unread_ms);
   void request_stock_segment();
   void request_playlist();
-  /// Takes the standby's connection if it can. False if the viewer already had one to that origin.
-  bool connect(const std::string& origin);
+  /// Makes any open connection to that origin the viewer's own, the standby's included. False if there is
+  /// none.
+  bool find_connection(const std::string& origin);
+  void connect(const std::string& origin);
+  /// Connects a live player to its machine. With no token for a dial it goes back to an edge that it still
+  /// has a connection to. False if there is none.
+  bool connect_within_budget();
   void connect_stock();
   template <response_handler Handler>
   void send(const http::client_request& request) {
@@ -111,9 +116,11 @@ class viewer : private hedger::owner {
   void take_answer(const http::client_response& response, bool from_cdn);
   void take_segment(const http::client_response& response, bool from_cdn);
   void take_failure(const http::client_response& response);
+  /// Chooses where to ask next, when a connection that had worked has broken.
+  void recover_from_break();
   void fail_over();
   void heed_move(const http::client_response& response);
-  void retry();
+  void retry(bool redirected);
 
   // viewer_cdn.cpp
   [[nodiscard]] std::string_view cdn_parameter() const;
@@ -137,7 +144,8 @@ class viewer : private hedger::owner {
   std::unique_ptr<edge_connection> connection_;
   std::unique_ptr<edge_connection> cdn_;
   millis avoids_cdn_until_ms_ = 0;
-  std::string detour_;                     // where a stock player has been sent, for one request
+  std::string detour_;       // where a stock player has been sent, for one request
+  std::string broken_from_;  // the machine that it has left for its standby, without dialling it again
   std::optional<unsigned> reconnections_;  // of a player that has only one URL
   std::unique_ptr<join_request> join_;
   std::optional<rewind> rewound_;
@@ -151,9 +159,12 @@ class viewer : private hedger::owner {
   segment_number next_ = 0;
   segment_number playable_end_ = 0;  // stock players only
   unsigned failures_ = 0;            // in a row
+  unsigned redirects_ = 0;           // since an edge last served it
   track_id track_ = 0;
+  connection_source source_ = connection_source::dialled;  // of the open request's connection
   player_kind kind_;
   stage stage_ = stage::joining;
+  bool sent_on_ = false;  // an edge has called for the next request, so its dial needs no token
   bool takes_any_rendition_ = false;
   bool has_cdn_ = false;  // as the join says
   bool wants_stream_ = false;

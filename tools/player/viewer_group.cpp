@@ -53,6 +53,12 @@ millis viewer_group::backoff_ms(unsigned rounds) {
   return static_cast<millis>(max_ms - below(max_ms / 2));
 }
 
+millis viewer_group::next_phase_ms(millis period_ms) {
+  constexpr std::uint32_t golden_section = 0x9e3779b9;
+  phase_ += golden_section;
+  return (period_ms * phase_) >> 32;
+}
+
 std::uint64_t viewer_group::below(std::uint64_t bound) {
   return util::stable_hash(draws_++, 0) % bound;
 }

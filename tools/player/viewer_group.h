@@ -26,6 +26,8 @@ class viewer_group {
   millis backoff_ms(unsigned rounds);
   /// Uniform in [0, bound).
   std::uint64_t below(std::uint64_t bound);
+  /// A moment in that period. Those of successive calls are spread evenly over it.
+  millis next_phase_ms(millis period_ms);
 
   util::scheduler& loop() { return loop_; }
   edge_network& network() { return *network_; }
@@ -48,6 +50,7 @@ class viewer_group {
   std::deque<waiting_task> waiting_;  // at most two for each viewer
   util::timer turn_;
   std::uint64_t draws_;
+  std::uint32_t phase_ = static_cast<std::uint32_t>(draws_);  // in 2^-32 of a period
 };
 
 }  // namespace touchline::player

@@ -33,12 +33,21 @@ void viewer::send_join(const std::string& origin) {
   // If every edge seems silent, they are more likely to be slow, and each abandoned join is work wasted.
   const unsigned doublings =
       kind_ == player_kind::released ? 0 : std::min(failures_ / attempts_per_round, 3U);
-  connect(origin);
+  if (kind_ != player_kind::live || std::exchange(sent_on_, false) || find_connection(origin) ||
+      session_.budget().spend(need::essential)) {
+    connect(origin);
+  } else if (!connection_ || !connection_->is_open()) {  // or else it asks the edge that last refused it
+    timer_.once(session_.budget().wait_ms(need::essential), [this, origin] { send_join(origin); });
+    return;
+  }
+  // A silent request is better than none, so it stays open until another can be paid for.
+  const millis timeout_ms =
+      std::max(join_timeout_ms << doublings, session_.budget().wait_ms(need::essential));
   send<&viewer::join_answered>({.verb = "POST",
                                 .target = fmt::format("/v1/matches/{}/sessions", group_.match()),
                                 .headers = join_->headers,
                                 .body = join_->body,
-                                .timeout_ms = join_timeout_ms << doublings});
+                                .timeout_ms = timeout_ms});
 }
 
 void viewer::join_answered(const http::client_response& response) {
@@ -48,8 +57,11 @@ void viewer::join_answered(const http::client_response& response) {
   const int status = response.status;
   note_join_refusal(response);
   observer_.join_failed(status, status == 0 ? response.error : response.body);
-  disconnect();
-  if (!is_final_refusal(status) && status != 404 && stage_ == stage::joining) {
+  const bool tries_again = !is_final_refusal(status) && status != 404 && stage_ == stage::joining;
+  if (status == 0 || !tries_again || kind_ != player_kind::live) {
+    disconnect();
+  }
+  if (tries_again) {
     retry_join();
   }
 }
@@ -72,6 +84,7 @@ void viewer::note_join_refusal(const http::client_response& response) {
 }
 
 void viewer::retry_join() {
+  sent_on_ = join_->retry_after_ms.has_value();  // an edge has said where to ask, and when
   if (!join_->named_edges.empty()) {
     const std::string origin = std::move(join_->named_edges.back());
     join_->named_edges.pop_back();
@@ -110,6 +123,8 @@ bool viewer::accept_join(std::string_view body) {
   }
   join_.reset();
   failures_ = 0;
+  session_.budget().refill();
+  sent_on_ = true;
   stage_ = stage::watching;
   if (kind_ == player_kind::stock) {
     next_ -= std::min(next_, stock_lag_segments);
@@ -125,6 +140,7 @@ bool viewer::accept_join(std::string_view body) {
 void viewer::attach(const std::vector<std::string>& urls, segment_number next) {
   if (session_.open(urls)) {
     next_ = next;
+    sent_on_ = true;
     stage_ = stage::watching;
     observer_.joined({}, session_.origin(), next);
     request_soon();
@@ -137,6 +153,9 @@ void viewer::leave(bool goodbye) {
   hedger_.close();
   connection_.reset();
   cdn_.reset();
+  if (kind_ == player_kind::live) {
+    session_.keep_budget(budget_for::writes);
+  }
   if (!goodbye) {
     session_.forget_unsent();
   }

@@ -153,6 +153,22 @@ void viewer_session::change_preferences(const choice_names& names, bool through_
            .origin = through_another_site ? another_site() : origin()});
 }
 
+void viewer_session::repeat_within_budget(write request) {
+  // While video is asked for, receipts ride on those requests too.
+  const need level =
+      budgeted_ == budget_for::all && request.verb == "POST" ? need::optional : need::essential;
+  if (!budget_.spend(level)) {
+    // It looks again at the next token, since the viewer may have left by then.
+    const millis wait_ms = ((budget_.wait_ms(level) - 1) % retry_budget::refill_ms) + 1;
+    group_.loop().after(wait_ms, [this, request] { repeat_within_budget(request); });
+    return;
+  }
+  if (request.viewer_at != origin()) {
+    request.origin = origin();  // the viewer has found a machine that works
+  }
+  persist(request);
+}
+
 void viewer_session::persist(const write& request) {
   // An emulated round trip comes before the request, so no change is confirmed earlier than its viewer hears.
   if (const millis round_trip_ms = observer_.round_trip_ms(request.origin); round_trip_ms > 0) {
@@ -162,7 +178,8 @@ void viewer_session::persist(const write& request) {
   }
 }
 
-void viewer_session::send(const write& request) {
+void viewer_session::send(write request) {
+  request.viewer_at = origin();
   const auto answered = [this, again = request](const http::client_response& response) mutable {
     if (response.status == 200 && again.accept(response.body)) {
       return;
@@ -178,6 +195,11 @@ void viewer_session::send(const write& request) {
       return;
     }
     again.origin = location.empty() ? routes_.after(again.origin) : location;
+    if (budgeted_ != budget_for::nothing) {
+      group_.loop().after(pause_after_ms(++again.failures, group_),
+                          [this, again] { repeat_within_budget(again); });
+      return;
+    }
     const auto urls = static_cast<unsigned>(routes_.count());
     const millis delay_ms = ++again.failures % urls == 0 ? group_.backoff_ms(again.failures / urls) : 0;
     group_.loop().after(delay_ms, [this, again] { persist(again); });

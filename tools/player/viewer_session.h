@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "model/types.h"
+#include "player/retry_budget.h"
 #include "player/routes.h"
 #include "player/viewer_group.h"
 #include "player/viewer_observer.h"
@@ -18,9 +19,17 @@ namespace touchline::player {
 /// The body of a join or of a preference change.
 util::json choice_body(const choice_names& names);
 
+/// What spends from a viewer's budget.
+enum class budget_for : std::uint8_t {
+  nothing,
+  writes,  // its video is fetched by a stock player, or no longer at all
+  all,
+};
+
 class viewer_session {
  public:
-  viewer_session(viewer_group& group, viewer_observer& observer) : group_(group), observer_(observer) {}
+  viewer_session(viewer_group& group, viewer_observer& observer)
+      : group_(group), observer_(observer), budget_(group) {}
 
   /// The session's URLs, in the order to try, and their sites if known. False if there is no URL, or a bad
   /// one.
@@ -35,6 +44,9 @@ class viewer_session {
   void set_shared_host(std::string_view host) { shared_host_ = host; }
   /// Numbers each attempt at a preference change, so that one that was held up cannot replace a later one.
   void number_attempts();
+  void keep_budget(budget_for what) { budgeted_ = what; }
+  [[nodiscard]] budget_for budgeted() const { return budgeted_; }
+  retry_budget& budget() { return budget_; }
 
   void keep_receipt(segment_number number, std::string_view text, std::string_view sponsor);
   /// Appends `&ack=R1,R2`, if there is anything to acknowledge.
@@ -66,18 +78,21 @@ class viewer_session {
     /// Says whether the body of a 200 was understood.
     std::function<bool(std::string_view body)> accept;
     std::string origin;
+    std::string viewer_at;  // the viewer's machine when it was last sent
     unsigned failures = 0;
   };
 
   std::vector<std::string_view> receipts_to_send();
   void confirm(segment_number number);
   bool confirm_posted(std::string_view body);
+  void repeat_within_budget(write request);
   void persist(const write& request);
-  void send(const write& request);
+  void send(write request);
   const std::string& another_site();
 
   viewer_group& group_;
   viewer_observer& observer_;
+  retry_budget budget_;
   routes routes_;
   std::string path_;
   std::string shared_host_;
@@ -85,6 +100,7 @@ class viewer_session {
   std::uint64_t sender_ = 0;  // 0 if attempts are not numbered
   std::uint32_t attempts_ = 0;
   segment_number acknowledged_end_ = 0;
+  budget_for budgeted_ = budget_for::nothing;
   bool posting_ = false;
 };
 

@@ -56,8 +56,13 @@ void track_fetcher::send(const std::string& origin) {
 /// A fallback that still hears from the first machine says to stay, which is all that a slow one needs.
 void track_fetcher::hedge() {
   const std::string& first = connection_->origin();
-  std::string next = after(hedge_ ? hedge_->origin() : first);
-  open(hedge_, next == first ? after(first) : next);
+  timer_.once(silence_ms, [this] { hedge(); });
+  const std::string last = hedge_ ? hedge_->origin() : first;
+  const std::string next = affordable(last, after(last) == first ? after(first) : after(last));
+  if (next.empty()) {
+    return;
+  }
+  open(hedge_, next);
   const std::string target =
       fmt::format("{}/{}?hedge=1&from={}", session_.path(), waiting_.front().file, player::host_of(first));
   hedge_->send({.target = target, .timeout_ms = track_timeout_ms, .host = session_.shared_host()},
@@ -67,7 +72,26 @@ void track_fetcher::hedge() {
                    on_response(response);
                  }
                });
-  timer_.once(silence_ms, [this] { hedge(); });
+}
+
+std::string track_fetcher::affordable(const std::string& from, const std::string& next) {
+  if (session_.budgeted() != player::budget_for::all) {
+    return next;
+  }
+  if (session_.origin() != from && session_.origin() != connection_->origin()) {
+    return session_.origin();
+  }
+  return session_.budget().spend(player::need::optional) ? next : "";
+}
+
+void track_fetcher::retry_within_budget(const std::string& origin) {
+  if (const std::string next = affordable(connection_->origin(), origin); !next.empty()) {
+    send(next);
+  } else {
+    timer_.once(silence_ms, [this, origin] {
+      connection_->is_open() ? send(connection_->origin()) : retry_within_budget(origin);
+    });
+  }
 }
 
 void track_fetcher::on_response(const http::client_response& response) {
@@ -81,14 +105,16 @@ void track_fetcher::on_response(const http::client_response& response) {
     return;
   }
   const std::string location = http::split_url(response.header("Location")).origin;
-  retry_at(location.empty() ? after(connection_->origin()) : location);
+  retry_at(location.empty() ? after(connection_->origin()) : location, location.empty());
 }
 
-void track_fetcher::retry_at(std::string origin) {
+void track_fetcher::retry_at(std::string origin, bool needs_token) {
   const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.urls().count(), 2));
   ++failures_;
   timer_.once(failures_ % round == 0 ? group_.backoff_ms(failures_ / round) : 0,
-              [this, origin = std::move(origin)] { send(origin); });
+              [this, origin = std::move(origin), needs_token] {
+                needs_token ? retry_within_budget(origin) : send(origin);
+              });
 }
 
 void track_fetcher::follow_to_cdn(const http::url_parts& url) {
@@ -101,7 +127,7 @@ void track_fetcher::follow_to_cdn(const http::url_parts& url) {
                  return;
                }
                observer_.cdn_failed(response.status);
-               retry_at(connection_->origin());
+               retry_at(connection_->origin(), false);
              });
 }
 

@@ -37,8 +37,12 @@ class track_fetcher {
   void open(connection& line, const std::string& origin);
   void send(const std::string& origin);
   void hedge();
+  /// Where to turn from a machine that is silent or has failed: to `next`, if the viewer can afford that, or
+  /// else to wherever its video has gone. Empty if it must wait.
+  std::string affordable(const std::string& from, const std::string& next);
+  void retry_within_budget(const std::string& origin);
   void on_response(const http::client_response& response);
-  void retry_at(std::string origin);
+  void retry_at(std::string origin, bool needs_token);
   void follow_to_cdn(const http::url_parts& url);
   void finish(const http::client_response& response);
   /// The URL after this one, going round.
