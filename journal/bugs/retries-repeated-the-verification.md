@@ -13,6 +13,8 @@ An origin whose verdicts have come later than their video lasts, for 10 s withou
 | 0.7.0 | None in 103 s | 153 s |
 | With the queue | All six, in about 35 s | 25 s |
 
+With the cluster alone on one core, all six were published in 41 s, and the status named the origins from 20 s on.
+
 Each origin that is sent a segment still verifies it. Sharing verdicts would save work only where origins share cores, and a publisher turns to a second origin precisely so as not to wait for the first.
 
 **Tests.** `SlowVerifier.*`. Without the queue, ten tries of one segment all got 503, and had been verified nine times a minute later.

@@ -1,5 +1,6 @@
 #include "media/codecs.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -53,6 +54,33 @@ std::string vp9_parameters(field_reader& fields) {
   return fmt::format("{:02}.{:02}.{:02}", profile, level, fields.number(1) >> 4);
 }
 
+/// Dolby Vision's profile and level.
+std::string dolby_vision_parameters(field_reader& fields) {
+  const std::uint64_t bits = fields.skip(2).number(2);
+  return fmt::format("{:02}.{:02}", bits >> 9, bits >> 3 & 0x3f);
+}
+
+/// ETSI TS 103 190-2, annex E: the bitstream's version, and the first presentation's version and level.
+std::string ac4_parameters(field_reader& fields) {
+  constexpr std::size_t bit_rate_bytes = 9;
+  constexpr std::size_t short_id_bytes = 2;
+  constexpr std::size_t uuid_bytes = 16;
+  const std::uint64_t bitstream_version = fields.number(3) >> 14 & 0x7f;
+  // A programme's ids lie between these and the bit rate, and are not aligned.
+  const std::uint64_t flags = field_reader(fields.rest()).number(3);
+  const bool has_id = bitstream_version > 1 && (flags >> 23 & 1) != 0;
+  const bool has_uuid = has_id && (flags >> 6 & 1) != 0;
+  fields.skip(bit_rate_bytes + (has_id ? short_id_bytes : 0) + (has_uuid ? uuid_bytes : 0));
+  const std::uint64_t presentation_version = fields.number(1);
+  fields.skip(fields.number(1) == 0xff ? 2 : 0);  // its length
+  return fmt::format("{:02x}.{:02x}.{:02x}", bitstream_version, presentation_version, fields.number(1) & 7);
+}
+
+/// MPEG-H's profile and level.
+std::string mpeg_h_parameters(field_reader& fields) {
+  return fmt::format("0x{:02X}", fields.skip(1).number(1));
+}
+
 /// Steps into an MPEG-4 descriptor: a tag, then a length of seven bits to a byte.
 bool enter_descriptor(field_reader& fields, std::uint64_t tag) {
   const bool found = fields.number(1) == tag;
@@ -89,17 +117,33 @@ struct codec {
   std::string (*parameters)(field_reader&) = nullptr;  // null if the entry's type says it all
 };
 
-constexpr std::array<codec, 11> codecs{{{"avc1", visual_entry_bytes, "avcC", avc_parameters},
-                                        {"avc3", visual_entry_bytes, "avcC", avc_parameters},
-                                        {"hvc1", visual_entry_bytes, "hvcC", hevc_parameters},
-                                        {"hev1", visual_entry_bytes, "hvcC", hevc_parameters},
-                                        {"av01", visual_entry_bytes, "av1C", av1_parameters},
-                                        {"vp09", visual_entry_bytes, "vpcC", vp9_parameters},
-                                        {"mp4a", audio_entry_bytes, "esds", mpeg4_audio_parameters},
-                                        {"ac-3", audio_entry_bytes},
-                                        {"ec-3", audio_entry_bytes},
-                                        {"Opus", audio_entry_bytes},
-                                        {"fLaC", audio_entry_bytes}}};
+/// A type has a row for each box that may configure it.
+constexpr auto codecs = std::to_array<codec>({{"avc1", visual_entry_bytes, "avcC", avc_parameters},
+                                              {"avc3", visual_entry_bytes, "avcC", avc_parameters},
+                                              {"hvc1", visual_entry_bytes, "hvcC", hevc_parameters},
+                                              {"hev1", visual_entry_bytes, "hvcC", hevc_parameters},
+                                              {"av01", visual_entry_bytes, "av1C", av1_parameters},
+                                              {"vp09", visual_entry_bytes, "vpcC", vp9_parameters},
+                                              {"mp4a", audio_entry_bytes, "esds", mpeg4_audio_parameters},
+                                              {"ac-3", audio_entry_bytes},
+                                              {"ec-3", audio_entry_bytes},
+                                              {"Opus", audio_entry_bytes},
+                                              {"fLaC", audio_entry_bytes},
+                                              {"dvh1", visual_entry_bytes, "dvcC", dolby_vision_parameters},
+                                              {"dvh1", visual_entry_bytes, "dvvC", dolby_vision_parameters},
+                                              {"dvhe", visual_entry_bytes, "dvcC", dolby_vision_parameters},
+                                              {"dvhe", visual_entry_bytes, "dvvC", dolby_vision_parameters},
+                                              {"dav1", visual_entry_bytes, "dvvC", dolby_vision_parameters},
+                                              {"ac-4", audio_entry_bytes, "dac4", ac4_parameters},
+                                              {"mha1", audio_entry_bytes, "mhaC", mpeg_h_parameters},
+                                              {"mhm1", audio_entry_bytes, "mhaC", mpeg_h_parameters},
+                                              {"mhm1", audio_entry_bytes},
+                                              {"dtsc", audio_entry_bytes},
+                                              {"dtse", audio_entry_bytes},
+                                              {"dtsh", audio_entry_bytes},
+                                              {"dtsl", audio_entry_bytes},
+                                              {"dtsx", audio_entry_bytes},
+                                              {"alac", audio_entry_bytes}});
 
 /// The first two bytes of an AudioSpecificConfig (ISO 14496-3, 1.6.2.1), or 0 if it is not of AAC.
 std::uint32_t aac_configuration(std::string_view esds) {
@@ -177,8 +221,10 @@ model::video_range range_of(const box& sample_entry) {
       return model::pq_range;
     case hlg_transfer:
       return model::hlg_range;
-    default:
-      return model::sdr_range;
+    default:  // Dolby Vision with no base layer for other devices states no transfer of its own
+      return find_box(children_of(sample_entry), {"dvcC"}).empty() || !sample_entry.type.starts_with("dv")
+                 ? model::sdr_range
+                 : model::pq_range;
   }
 }
 
@@ -192,9 +238,13 @@ std::string codec_string(const box& sample_entry) {
     }
     field_reader fields(find_box(children_of(sample_entry), {known.configuration_type}));
     const std::string parameters = known.parameters(fields);
-    return parameters.empty() || fields.overran() ? "" : fmt::format("{}.{}", known.entry_type, parameters);
+    if (!parameters.empty() && !fields.overran()) {
+      return fmt::format("{}.{}", known.entry_type, parameters);
+    }
   }
-  return {};
+  const auto is_plain = [](unsigned char each) { return absl::ascii_isalnum(each) || each == '-'; };
+  const bool is_known = std::ranges::count(codecs, sample_entry.type, &codec::entry_type) > 0;
+  return !is_known && std::ranges::all_of(sample_entry.type, is_plain) ? std::string(sample_entry.type) : "";
 }
 
 bool is_sound_codec(std::string_view name) {

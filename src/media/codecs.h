@@ -9,8 +9,8 @@
 
 namespace touchline::media {
 
-/// The name of one entry of an `stsd` box (RFC 6381). Letters, digits, '.' and '-' only; empty if the codec
-/// is unknown or its configuration is damaged.
+/// The name of one entry of an `stsd` box (RFC 6381). Letters, digits, '.' and '-' only; empty if its
+/// configuration is damaged. An unknown codec has just its type, by which a player can still pass it over.
 std::string codec_string(const box& sample_entry);
 
 /// Of such a name.

@@ -48,7 +48,10 @@ init_info read_track(std::string_view trak) {
   track.kind = kind_of(find_box(trak, {"mdia", "hdlr"}));
   std::string_view entries = field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(8).rest();
   if (const auto entry = take_box(entries)) {
-    track.codecs = codec_string(cenc::unprotected(*entry));
+    // A player that was told of a track of data would refuse the picture beside it.
+    if (track.kind == model::video_track || track.kind == model::audio_track) {
+      track.codecs = codec_string(cenc::unprotected(*entry));
+    }
     if (track.kind == model::video_track) {
       field_reader fields(entry->content);
       track.width = static_cast<std::uint16_t>(fields.skip(24).number(2));

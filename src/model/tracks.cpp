@@ -20,6 +20,9 @@ std::string family_of(const std::string& codec) {
   if (type == "hvc1" || type == "hev1") {
     return "hevc." + fields[1];
   }
+  if (type == "dvh1" || type == "dvhe" || type == "dav1") {
+    return type + '.' + fields[1];
+  }
   if (type == "av01" || type == "vp09") {
     return type + '.' + fields[1] + '.' + fields[3];
   }

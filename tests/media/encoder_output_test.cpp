@@ -31,7 +31,7 @@ TEST(Codecs, AreNamedAsRfc6381Asks) {
   EXPECT_EQ(codecs_of("-pix_fmt yuv420p -c:v libvpx-vp9 -c:a libmp3lame"), "vp09.00.10.08,mp4a.40.34");
   EXPECT_EQ(codecs_of("-map 0 -map 1 -map 1 -pix_fmt yuv420p -c:v libx264 -c:a aac"),
             "avc1.64000a,mp4a.40.2");
-  EXPECT_EQ(codecs_of("-c:v mpeg4 -c:a aac"), "");
+  EXPECT_EQ(codecs_of("-c:v mpeg4 -c:a aac"), "mp4v,mp4a.40.2") << "so that a player can pass it over";
 }
 
 TEST(Containers, AreToldApartByTheirBytes) {

@@ -9,6 +9,7 @@
 #include "manifest/targets.h"
 #include "media/init_format.h"
 #include "media/multiplex.h"
+#include "media/retiming.h"
 #include "media/segment_template.h"
 #include "media/silence.h"
 #include "model/tracks.h"
@@ -266,6 +267,36 @@ class Timeline : public ::testing::Test {
   int encoders = 0;
   std::function<bool(std::size_t track, int index)> is_lost = [](std::size_t, int) { return false; };
 };
+
+TEST_F(Timeline, ThatCountsFrom1970At10MHzIsMovedToWherePlayersCanCount) {
+  hls_output file =
+      encode(fmt::format("{} {} -t 10 -hls_segment_options video_track_timescale=10000000", picture, sound));
+  std::vector<model::retiming> from_1970;
+  for (const media::stream_format& stream : media::read_format(file.init).streams) {
+    from_1970.emplace_back().set_track_id(stream.track_id);
+    from_1970.back().set_shift(std::int64_t{1'800'000'000} * stream.timescale);
+  }
+  for (std::string& segment : file.segments) {
+    segment = media::retime(segment, from_1970, 10'000'000);
+  }
+  put(file, 0, 3);
+  expect_one_timeline(0);
+  EXPECT_LT(played(3, 0).front().timing.decode_time, std::uint64_t{1} << 52);
+  expect_to_decode(0);
+}
+
+TEST_F(Timeline, HasPicturesOfAnUnknownCodecAlthoughTheyLookLikeSound) {
+  const hls_output file = testing::encode_hls(fmt::format("{} -t 8 -c:v mpeg4 -g 1", picture));
+  rig.ask(0, upload_init(rig.at(0), "final", {"init.mp4"}, file.init));
+  for (std::size_t index = 0; index < 3; ++index) {
+    const segment_label label{
+        .path = fmt::format("{}.m4s", index), .init_name = "init.mp4", .in_order = true};
+    rig.ask(0, upload_segment(rig.at(0), "final", label, file.segments.at(index)));
+    rig.world.run_for(2000);
+  }
+  rig.world.run_for(6000);
+  EXPECT_EQ(next(), 3U);
+}
 
 class Restarts : public Timeline, public ::testing::WithParamInterface<std::tuple<layout, unsigned>> {};
 

@@ -1,7 +1,10 @@
 #include "origin/encoder/state.h"
 
+#include <absl/strings/str_split.h>
+
 #include <cmath>
 
+#include "media/codecs.h"
 #include "model/types.h"
 #include "origin/encoder/description.h"
 #include "origin/metadata/fingerprints.h"
@@ -14,8 +17,12 @@ bool is_of_kind(const staged_segment& segment, const encoder_track& track, const
   if (track.has_delta_frames() || segment.has_pictures()) {
     return model::is_video(init);
   }
-  // Pictures in a codec that is not known cannot be recognised.
-  return !segment.lacks_pictures() || !model::is_video(init) || init.codecs().empty();
+  // Pictures in a codec that is not known cannot be recognised. Such a codec's name has no parameters.
+  const std::vector<std::string> codecs = absl::StrSplit(init.codecs(), ',');
+  return !segment.lacks_pictures() || !model::is_video(init) ||
+         std::ranges::any_of(codecs, [](const std::string& name) {
+           return name.find('.') == std::string::npos && !media::is_sound_codec(name);
+         });
 }
 
 }  // namespace

@@ -177,6 +177,23 @@ std::int32_t lead_for(std::int64_t overlap, const timeline_stream& stream, std::
   return static_cast<std::int32_t>(-cut * frame);
 }
 
+/// DASH players count ticks in doubles, which a timeline from 1970 outgrows above 5 MHz. Such a match is
+/// moved by whole seconds, which are exact in every timescale, to begin at one hour.
+source_offset opening_offset(const match_timeline& timeline, const segment_position& place) {
+  constexpr std::uint64_t max_ticks = std::uint64_t{1} << 52;
+  constexpr std::uint64_t start_s = 3600;
+  const timeline_stream& first = timeline[0].streams(0);
+  const std::uint64_t ticks = timing_of(place, 0, first).value_or(media::segment_timing{}).decode_time;
+  const bool is_before_zero = ticks > INT64_MAX;
+  const std::uint64_t source_s = is_before_zero ? 0 : ticks / std::max(first.timescale(), 1U);
+  const auto overflows = [source_s](const timeline_track& track) {
+    return std::ranges::any_of(track.streams(), [source_s](const timeline_stream& stream) {
+      return source_s > max_ticks / std::max(stream.timescale(), 1U);
+    });
+  };
+  return {std::ranges::any_of(timeline, overflows) ? minus(start_s, source_s) : 0, 1};
+}
+
 /// Places the streams of one segment after those of the last.
 class track_placement {
  public:
@@ -191,6 +208,8 @@ class track_placement {
     } else if (last != nullptr && last->has_end() && timing) {
       offset_ = source_offset::of(*first, overlap(*last, *first, *timing, 0));
       bridges_ = true;
+    } else if (sealed.number() == 0 && first != nullptr) {
+      offset_ = opening_offset(now, place);
     }
   }
 
