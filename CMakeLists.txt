@@ -81,7 +81,7 @@ touchline_library(tools/rehearsal charts faults ingest player render)
 
 add_library(command_line OBJECT src/main/main.cpp)
 target_link_libraries(command_line PUBLIC touchline_util)
-set_property(SOURCE src/main/main.cpp src/util/modules.cpp PROPERTY COMPILE_DEFINITIONS TOUCHLINE_VERSION="${PROJECT_VERSION}")
+set_property(SOURCE src/main/main.cpp src/util/modules.cpp src/ads/ad_macros.cpp PROPERTY COMPILE_DEFINITIONS TOUCHLINE_VERSION="${PROJECT_VERSION}")
 touchline_program(touchline src/main backup edge origin ctl)
 touchline_program(touchline-tools tools/main edge rehearsal ingest reporting tracing)
 file(GLOB transcoder_sources CONFIGURE_DEPENDS tools/transcoder/*.cpp)

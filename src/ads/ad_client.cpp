@@ -1,8 +1,12 @@
 #include "ads/ad_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "http/content_coding.h"
 #include "http/http_client.h"
+#include "model/ad_play.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -10,8 +14,11 @@ namespace touchline::ads {
 namespace {
 
 constexpr millis timeout_ms = 5000;
+/// Also once it has been decompressed.
 constexpr std::size_t max_answer_bytes = std::size_t{1} << 20;
-constexpr int max_redirects = 3;
+/// Each ad has a copy of its wrappers' beacons and rules. This bounds all the copies in one decision.
+constexpr std::size_t max_inherited_bytes = 4 * max_answer_bytes;
+constexpr int max_redirects = 10;
 constexpr int max_wrapper_depth = 5;
 /// Of one decision, however its wrappers branch.
 constexpr int max_fetches = 32;
@@ -32,19 +39,71 @@ bool may_pass(int status) {
   return status == 0 || status == 429 || status >= 500;
 }
 
-/// What the wrapper accepts of the ads that it led to, with its own beacons added.
+/// Nothing unless it is VAST. An empty answer has no ads.
+std::optional<vast_document> document_in(const web_answer& answer) {
+  if (answer.status == 204 || (answer.status == 200 && answer.body.empty())) {
+    return vast_document();
+  }
+  const http::content_coding coding = http::coding_named(answer.content_encoding);
+  std::string decoded;
+  if (answer.status != 200 || coding == http::content_coding::unsupported ||
+      (coding == http::content_coding::zlib && http::decompress(answer.body, max_answer_bytes, decoded))) {
+    return std::nullopt;
+  }
+  return read_vast(coding == http::content_coding::zlib ? decoded : answer.body);
+}
+
+vast_error error_for(int status) {
+  if (status == 200) {
+    return vast_error::not_xml;
+  }
+  return status == forbidden ? vast_error::wrapper_failed : vast_error::wrapper_unanswered;
+}
+
+void resolve_beacons(const std::string& base, decided_ads::ad& ad) {
+  for (beacon& each : *ad.mutable_beacons()) {
+    each.set_url(resolve_url(base, each.url()));
+  }
+}
+
+void inherit(vast_ad& ad, const vast_ad& wrapper) {
+  ad.listed.mutable_beacons()->MergeFrom(wrapper.listed.beacons());
+  std::ranges::copy(wrapper.blocked_categories, std::back_inserter(ad.blocked_categories));
+  if (const std::uint32_t outer_s = wrapper.listed.expires_s();
+      outer_s != 0 && (ad.listed.expires_s() == 0 || outer_s < ad.listed.expires_s())) {
+    ad.listed.set_expires_s(outer_s);
+  }
+}
+
+vast_error fault_within(const vast_ad& wrapper, const vast_ad& ad) {
+  if (!ad.wrapped_url.empty() && !wrapper.allows_wrappers) {
+    return vast_error::too_many_wrappers;
+  }
+  const bool blocked =
+      std::ranges::find_first_of(ad.categories, wrapper.blocked_categories) != ad.categories.end();
+  return blocked ? vast_error::blocked_category : ad.fault;
+}
+
+/// As many as the wrapper accepts of the ads that it led to. They take its place in the pod.
 std::vector<vast_ad> within(const vast_ad& wrapper, std::vector<vast_ad> ads) {
-  std::erase_if(ads, [&wrapper](const vast_ad& ad) {
-    return std::ranges::find_first_of(ad.categories, wrapper.blocked_categories) != ad.categories.end();
-  });
   if (!wrapper.allows_several && ads.size() > 1) {
-    std::ranges::stable_sort(ads, {}, &vast_ad::in_pod);
+    std::ranges::stable_sort(ads, {}, [](const vast_ad& ad) { return ad.listed.sequence() != 0; });
     ads.resize(1);
   }
-  for (vast_ad& ad : ads) {
-    ad.beacons.insert(ad.beacons.end(), wrapper.beacons.begin(), wrapper.beacons.end());
+  if (ads.size() == 1 && wrapper.listed.sequence() != 0) {
+    ads.front().listed.set_sequence(wrapper.listed.sequence());
   }
   return ads;
+}
+
+extra_macros macros_of(const decided_ads::ad& ad) {
+  extra_macros own{{"ADSERVINGID", macro_list({ad.serving_id()})},
+                   {"UNIVERSALADID", macro_list({ad.universal_ids().begin(), ad.universal_ids().end()})},
+                   {"REASON", "2"}};  // no kind of verification script is supported
+  if (ad.sequence() != 0) {
+    own["PODSEQUENCE"] = std::to_string(ad.sequence());
+  }
+  return own;
 }
 
 }  // namespace
@@ -54,12 +113,15 @@ web_getter getter_on(io::loop& loop) {
       loop, http::http_client_options{.max_response_bytes = max_answer_bytes});
   return [client](const std::string& url, const std::string& headers, web_callback done) {
     const auto [origin, target] = http::split_url(url);
-    client->send(
-        origin,
-        {.target = target, .headers = "User-Agent: touchline\r\n" + headers, .timeout_ms = timeout_ms},
-        [done = std::move(done)](const http::client_response& answer) {
-          done({answer.status, std::string(answer.body), std::string(answer.header("Location"))});
-        });
+    client->send(origin,
+                 {.target = target,
+                  .headers = fmt::format("User-Agent: {}\r\nAccept-Encoding: gzip\r\n{}", server_user_agent(),
+                                         headers),
+                  .timeout_ms = timeout_ms},
+                 [done = std::move(done)](const http::client_response& answer) {
+                   done({answer.status, std::string(answer.body), std::string(answer.header("Location")),
+                         std::string(answer.header("Content-Encoding"))});
+                 });
   };
 }
 
@@ -69,7 +131,7 @@ void ad_client::fetch(const viewer_ref& viewer, const std::string& url, int redi
     done(url, {forbidden});
     return;
   }
-  get_(url, viewer->headers,
+  get_(url, viewer->macros.device.headers(),
        [this, viewer, url, redirects, done = std::move(done)](const web_answer& answer) {
          if (answer.status / 100 == 3 && !answer.location.empty() && redirects < max_redirects) {
            fetch(viewer, resolve_url(url, with_macros(answer.location, viewer->macros)), redirects + 1, done);
@@ -89,31 +151,58 @@ void ad_client::ask(const viewer_ref& viewer, std::function<void(offer)> done) {
 void ad_client::read(const std::shared_ptr<inquiry>& asked, const vast_ad& wrapper, int depth,
                      ads_callback done) {
   if (depth > max_wrapper_depth || ++asked->fetches > max_fetches) {
+    report_error(asked->viewer, wrapper.listed, vast_error::too_many_wrappers);
     done({});
     return;
   }
   fetch(asked->viewer, wrapper.wrapped_url, 0,
         [this, asked, wrapper, depth, done = std::move(done)](const std::string& url,
                                                               const web_answer& answer) {
-          auto listed = answer.status == 200 ? read_vast(answer.body) : std::nullopt;
           asked->may_pass |= may_pass(answer.status);
-          if (!listed && answer.status != 204) {
-            log::warn("an ad server gave no VAST", {{"host", host_of(url)}, {"status", answer.status}});
-          }
-          std::vector<vast_ad> ads = std::move(listed).value_or(std::vector<vast_ad>());
-          std::erase_if(
-              ads, [&](const vast_ad& ad) { return !ad.wrapped_url.empty() && !wrapper.allows_wrappers; });
-          for (vast_ad& ad : ads) {
-            if (!ad.wrapped_url.empty()) {
-              ad.wrapped_url = resolve_url(url, with_macros(ad.wrapped_url, asked->viewer->macros));
-            }
-            for (beacon& each : ad.beacons) {
-              each.set_url(resolve_url(url, each.url()));
-            }
-          }
-          unwrap(asked, std::move(ads), depth,
+          unwrap(asked, ads_in(*asked, wrapper, url, answer), depth,
                  [wrapper, done](std::vector<vast_ad> found) { done(within(wrapper, std::move(found))); });
         });
+}
+
+std::vector<vast_ad> ad_client::ads_in(inquiry& asked, const vast_ad& wrapper, const std::string& url,
+                                       const web_answer& answer) {
+  std::optional<vast_document> document = document_in(answer);
+  if (!document) {
+    log::warn("an ad server gave no VAST",
+              {{"host", host_of(url)}, {"status", answer.status}, {"encoding", answer.content_encoding}});
+    report_error(asked.viewer, wrapper.listed, error_for(answer.status));
+    return {};
+  }
+  if (document->ads.empty()) {
+    resolve_beacons(url, document->no_ad);
+    report_error(asked.viewer, document->no_ad, vast_error::no_ad);
+    report_error(asked.viewer, wrapper.listed, vast_error::no_ad);
+  }
+  const std::string blocked = macro_list(wrapper.blocked_categories);
+  const std::size_t wrapper_bytes = wrapper.listed.ByteSizeLong() +
+                                    (wrapper.listed.beacons_size() * sizeof(beacon)) + blocked.size() +
+                                    (wrapper.blocked_categories.size() * sizeof(std::string));
+  std::vector<vast_ad> accepted;
+  for (vast_ad& ad : document->ads) {
+    asked.inherited_bytes += wrapper_bytes;
+    if (asked.inherited_bytes > max_inherited_bytes) {
+      log::warn("ads are skipped, since their wrappers' beacons would pass 4 MiB", {{"host", host_of(url)}});
+      break;
+    }
+    resolve_beacons(url, ad.listed);
+    inherit(ad, wrapper);
+    if (const vast_error fault = fault_within(wrapper, ad); fault != vast_error::none) {
+      report_error(asked.viewer, ad.listed, fault);
+      continue;
+    }
+    if (!ad.wrapped_url.empty()) {
+      ad.wrapped_url =
+          resolve_url(url, with_macros(ad.wrapped_url, asked.viewer->macros,
+                                       {{"BLOCKEDADCATEGORIES", macro_list(ad.blocked_categories)}}));
+    }
+    accepted.push_back(std::move(ad));
+  }
+  return accepted;
 }
 
 /// Follows all of the wrappers at once, and keeps the order.
@@ -144,8 +233,44 @@ void ad_client::unwrap(const std::shared_ptr<inquiry>& asked, std::vector<vast_a
   count_down();
 }
 
-void ad_client::send_beacon(const viewer_ref& viewer, std::string_view url) {
-  std::string filled = with_macros(url, viewer->macros);
+void ad_client::report_play(const viewer_ref& viewer, const decided_ads::ad& ad, std::size_t first,
+                            std::size_t end, millis length_ms) {
+  constexpr auto quarters = static_cast<millis>(ad_events.size() - 1);
+  extra_macros extra = macros_of(ad);
+  for (const beacon& each : ad.beacons()) {
+    // A progress event waits for the first event that is not before it. One past the end is never sent.
+    const auto event =
+        std::max<std::size_t>(each.event(), ((each.offset_ms() * quarters) + length_ms - 1) / length_ms);
+    if (each.when() == beacon::played && event >= first && event < end) {
+      extra["ADPLAYHEAD"] = macro_timecode(length_ms * static_cast<millis>(event) / quarters);
+      send_beacon(viewer, each.url(), extra);
+    }
+  }
+  if (first == 0 && ad.interactive()) {
+    report_error(viewer, ad, vast_error::not_interactive);
+  }
+}
+
+void ad_client::report_error(const viewer_ref& viewer, const decided_ads::ad& ad, vast_error why) {
+  report(viewer, ad, beacon::failed, {{"ERRORCODE", std::to_string(static_cast<int>(why))}});
+}
+
+void ad_client::report_unused(const viewer_ref& viewer, const decided_ads::ad& ad) {
+  report(viewer, ad, beacon::not_used, {});
+}
+
+void ad_client::report(const viewer_ref& viewer, const decided_ads::ad& ad, beacon::occasion when,
+                       extra_macros extra) {
+  extra.merge(macros_of(ad));
+  for (const beacon& each : ad.beacons()) {
+    if (each.when() == when) {
+      send_beacon(viewer, each.url(), extra);
+    }
+  }
+}
+
+void ad_client::send_beacon(const viewer_ref& viewer, std::string_view url, const extra_macros& extra) {
+  std::string filled = with_macros(url, viewer->macros, extra);
   if (!may_fetch(viewer->server, filled)) {
     log::warn("a beacon names a host that the plan does not allow", {{"host", host_of(filled)}});
     count_beacon("not_allowed");

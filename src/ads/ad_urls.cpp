@@ -1,16 +1,12 @@
 #include "ads/ad_urls.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-#include <absl/time/time.h>
-#include <fmt/format.h>
 #include <libxml/uri.h>
 
 #include <algorithm>
 #include <memory>
 
 #include "http/http_client.h"
-#include "util/bytes.h"
 
 namespace touchline::ads {
 
@@ -28,29 +24,6 @@ bool may_fetch(const model::ad_server& server, std::string_view url) {
                                            host.find_first_of(":[]") > host.size() + 1 - allowed.size()
                                      : host == allowed;
   });
-}
-
-std::string with_macros(std::string_view url, const macro_values& values) {
-  std::vector<std::pair<std::string, std::string>> macros;
-  const auto add = [&macros](const std::string& name, const std::string& value) {
-    for (const auto& [open, close] : {std::pair("[", "]"), {"%5B", "%5D"}, {"%5b", "%5d"}}) {
-      macros.emplace_back(open + name + close, value);
-    }
-  };
-  add("SESSION", values.session);
-  add("COUNTRY", values.country);
-  add("LANGUAGE", values.language);
-  add("BREAK", std::to_string(values.break_number));
-  add("CACHEBUSTING", fmt::format("{:08}", util::random_u64() % 100'000'000));
-  add("TIMESTAMP", absl::FormatTime("%Y-%m-%dT%H%%3A%M%%3A%E3SZ", absl::FromUnixMillis(values.now_ms),
-                                    absl::UTCTimeZone()));
-  const std::string filled = absl::StrReplaceAll({url.data(), url.size()}, macros);
-  std::string escaped;
-  for (const unsigned char letter : filled) {
-    escaped += absl::ascii_isgraph(letter) ? std::string(1, static_cast<char>(letter))
-                                           : fmt::format("%{:02X}", letter);
-  }
-  return escaped;
 }
 
 // Ad servers use brackets and bars, which libxml2 refuses. So it gets only a relative URL's path, escaped.

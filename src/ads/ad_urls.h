@@ -1,11 +1,10 @@
-// Third parties' URLs: which may be fetched, and what goes in their macros.
+// Third parties' URLs: which may be fetched, and where they lead.
 #pragma once
 
 #include <string>
 #include <string_view>
 
 #include "model/match.pb.h"
-#include "model/types.h"
 
 namespace touchline::ads {
 
@@ -15,17 +14,6 @@ std::string host_of(std::string_view url);
 
 /// Whether its host is listed, or is under a listed `*.example.com`.
 bool may_fetch(const model::ad_server& server, std::string_view url);
-
-struct macro_values {
-  std::string session;
-  std::string country;
-  std::string language;
-  std::uint32_t break_number = 0;
-  millis now_ms = 0;  // Unix time
-};
-
-/// It also escapes whatever a request's line cannot hold.
-std::string with_macros(std::string_view url, const macro_values& values);
 
 /// Where a reference in the document at `base` leads.
 std::string resolve_url(const std::string& base, const std::string& reference);

@@ -1,14 +1,17 @@
 #include "ads/vast.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 
-#include "ads/tracking.h"
 #include "media/xml.h"
+#include "model/ad_play.h"
 
 namespace touchline::ads {
 namespace {
@@ -39,53 +42,147 @@ std::vector<std::string> lists_of(xmlNode* parent, const char* name) {
   return entries;
 }
 
-void add_beacon(vast_ad& ad, std::string_view event, const xmlNode* node) {
-  const auto* known = std::ranges::find(vast_events, event);
-  if (std::string url = text_of(node); known != vast_events.end() && !url.empty()) {
-    beacon& added = ad.beacons.emplace_back();
-    added.set_event(static_cast<std::uint32_t>(known - vast_events.begin()));
-    added.set_url(std::move(url));
+/// "about:blank" stands where an element is required and there is nothing to fetch.
+void add_beacon(decided_ads::ad& ad, const xmlNode* node, beacon wanted = {}) {
+  if (std::string url = text_of(node); !url.empty() && url != "about:blank") {
+    wanted.set_url(std::move(url));
+    *ad.add_beacons() = std::move(wanted);
   }
 }
 
-/// Nothing unless it is a wrapper, or has a linear creative.
-std::optional<vast_ad> read_ad(xmlNode* node, bool wrappers_allow_several) {
+void add_errors(decided_ads::ad& ad, xmlNode* parent) {
+  beacon wanted;
+  wanted.set_when(beacon::failed);
+  for (const xmlNode* error : children(parent, "Error")) {
+    add_beacon(ad, error, wanted);
+  }
+}
+
+bool read_amount(absl::string_view text, double& amount) {
+  return absl::SimpleAtod(text, &amount) && amount >= 0 && amount <= 100;
+}
+
+/// An offset is "n%" or "HH:MM:SS.mmm". A share waits for the first event that is not before it.
+std::optional<beacon> progress_beacon(const std::string& offset) {
+  beacon wanted;
+  double amount = 0;
+  if (absl::string_view share = offset; absl::ConsumeSuffix(&share, "%")) {
+    if (!read_amount(share, amount)) {
+      return std::nullopt;
+    }
+    wanted.set_event(static_cast<std::uint32_t>(std::ceil(amount / 25)));
+    return wanted;
+  }
+  double seconds = 0;
+  for (const absl::string_view field : absl::StrSplit(offset, absl::MaxSplits(':', 2))) {
+    if (!read_amount(field, amount)) {
+      return std::nullopt;
+    }
+    seconds = (seconds * 60) + amount;
+  }
+  wanted.set_offset_ms(static_cast<std::uint32_t>(std::lround(seconds * 1000)));
+  return wanted;
+}
+
+/// Nothing for an event that only a player can see, such as a pause.
+std::optional<beacon> tracking_beacon(const xmlNode* tracking) {
+  const std::string event = attribute(tracking, "event");
+  beacon wanted;
+  if (const auto* known = std::ranges::find(vast_events, event); known != vast_events.end()) {
+    wanted.set_event(static_cast<std::uint32_t>(known - vast_events.begin()));
+  } else if (event == "progress") {
+    return progress_beacon(attribute(tracking, "offset"));
+  } else if (event == "notUsed") {
+    wanted.set_when(beacon::not_used);
+  } else if (event != "creativeView" && event != "loaded" && event != "verificationNotExecuted") {
+    return std::nullopt;
+  }
+  return wanted;
+}
+
+void add_tracking(decided_ads::ad& ad, xmlNode* parent) {
+  for (const xmlNode* tracking : children(last_child(parent, "TrackingEvents"), "Tracking")) {
+    if (std::optional<beacon> wanted = tracking_beacon(tracking)) {
+      add_beacon(ad, tracking, *std::move(wanted));
+    }
+  }
+}
+
+/// An edge cannot tell whether an ad is in view, and runs no scripts. It says so when the ad starts.
+void add_measurers(decided_ads::ad& ad, xmlNode* body) {
+  for (const xmlNode* each : children(last_child(body, "ViewableImpression"), "ViewUndetermined")) {
+    add_beacon(ad, each);
+  }
+  std::vector<xmlNode*> parents = children(last_child(body, "Extensions"), "Extension");  // before VAST 4.1
+  parents.push_back(body);
+  for (xmlNode* parent : parents) {
+    for (xmlNode* verification : children(last_child(parent, "AdVerifications"), "Verification")) {
+      add_tracking(ad, verification);
+    }
+  }
+}
+
+void read_linear(vast_ad& ad, xmlNode* creative, const xmlNode* ad_node) {
+  for (const xmlNode* universal : children(creative, "UniversalAdId")) {
+    const std::string text = text_of(universal);
+    const std::string value = attribute(universal, "idValue");
+    ad.ids.insert(ad.ids.end(), {text, value});
+    ad.listed.add_universal_ids(attribute(universal, "idRegistry") + " " + (text.empty() ? value : text));
+  }
+  ad.ids.insert(ad.ids.end(),
+                {attribute(creative, "id"), attribute(creative, "adId"), attribute(creative, "AdID"),
+                 attribute(creative, "adID"), attribute(ad_node, "id")});
+  xmlNode* files = last_child(last_child(creative, "Linear"), "MediaFiles");
+  ad.listed.set_interactive(last_child(files, "InteractiveCreativeFile") != nullptr);
+}
+
+bool requires_companion(xmlNode* creative) {
+  const std::string required = attribute(last_child(creative, "CompanionAds"), "required");
+  return required == "all" || required == "any";
+}
+
+vast_ad read_ad(xmlNode* node, bool wrappers_allow_several) {
   xmlNode* wrapper = last_child(node, "Wrapper");
   xmlNode* body = wrapper != nullptr ? wrapper : last_child(node, "InLine");
   vast_ad ad{.categories = lists_of(body, "Category"),
-             .in_pod = !attribute(node, "sequence").empty(),
              .wrapped_url = text_of(last_child(wrapper, "VASTAdTagURI")),
              .blocked_categories = lists_of(wrapper, "BlockedAdCategories"),
              .allows_several = flag_of(wrapper, "allowMultipleAds", wrappers_allow_several),
              .allows_wrappers = flag_of(wrapper, "followAdditionalWrappers", true)};
+  if (!attribute(node, "sequence").empty()) {
+    ad.listed.set_sequence(
+        std::max(static_cast<std::uint32_t>(media::xml::number_attribute(node, "sequence", 1)), 1U));
+  }
+  if (std::uint32_t seconds = 0; absl::SimpleAtoi(text_of(last_child(body, "Expires")), &seconds)) {
+    ad.listed.set_expires_s(seconds);
+  }
+  ad.listed.set_serving_id(text_of(last_child(body, "AdServingId")));
   for (const xmlNode* impression : children(body, "Impression")) {
-    add_beacon(ad, "start", impression);
+    add_beacon(ad.listed, impression);
   }
-  for (xmlNode* creative : children(last_child(body, "Creatives"), "Creative")) {
-    xmlNode* linear = last_child(creative, "Linear");
-    if (linear == nullptr || !ad.ids.empty()) {
-      continue;
-    }
-    for (const xmlNode* tracking : children(last_child(linear, "TrackingEvents"), "Tracking")) {
-      add_beacon(ad, attribute(tracking, "event"), tracking);
-    }
-    if (wrapper == nullptr) {
-      for (const xmlNode* universal : children(creative, "UniversalAdId")) {
-        ad.ids.insert(ad.ids.end(), {text_of(universal), attribute(universal, "idValue")});
+  const std::vector<xmlNode*> creatives = children(last_child(body, "Creatives"), "Creative");
+  for (xmlNode* creative : creatives) {
+    if (xmlNode* linear = last_child(creative, "Linear"); linear != nullptr && ad.ids.empty()) {
+      add_tracking(ad.listed, linear);
+      if (wrapper == nullptr) {
+        read_linear(ad, creative, node);
       }
-      ad.ids.insert(ad.ids.end(),
-                    {attribute(creative, "id"), attribute(creative, "adId"), attribute(creative, "AdID"),
-                     attribute(creative, "adID"), attribute(node, "id")});
     }
   }
-  const bool usable = !ad.ids.empty() || !ad.wrapped_url.empty();
+  add_measurers(ad.listed, body);
+  add_errors(ad.listed, body);
+  if (ad.ids.empty() && ad.wrapped_url.empty()) {
+    ad.fault = wrapper != nullptr ? vast_error::wrapper_failed : vast_error::not_linear;
+  } else if (std::ranges::any_of(creatives, requires_companion)) {
+    ad.fault = vast_error::companion_required;
+  }
   std::erase(ad.ids, "");
-  return usable ? std::optional(std::move(ad)) : std::nullopt;
+  return ad;
 }
 
 }  // namespace
 
-std::optional<std::vector<vast_ad>> read_vast(std::string_view text) {
+std::optional<vast_document> read_vast(std::string_view text) {
   // Templates often leave blank lines and byte order marks before the declaration.
   text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n\xEF\xBB\xBF"), text.size()));
   const media::xml::document document = media::xml::parse(text);
@@ -101,13 +198,12 @@ std::optional<std::vector<vast_ad>> read_vast(std::string_view text) {
   // VAST 4 made one ad the default.
   const std::string version = attribute(root, "version");
   const bool is_before_4 = version.starts_with('2') || version.starts_with('3');
-  std::vector<vast_ad> ads;
+  vast_document read;
   for (xmlNode* node : nodes) {
-    if (auto ad = read_ad(node, is_before_4)) {
-      ads.push_back(*std::move(ad));
-    }
+    read.ads.push_back(read_ad(node, is_before_4));
   }
-  return ads;
+  add_errors(read.no_ad, root);
+  return read;
 }
 
 }  // namespace touchline::ads

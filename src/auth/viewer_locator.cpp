@@ -62,11 +62,11 @@ country_code viewer_locator::country_of(const http::request& request, country_co
   if (!database_) {
     return {};
   }
-  const std::optional<io::ip_address> address = proxied ? forwarded_for(request) : request.peer;
+  const std::optional<io::ip_address> address = address_of(request);
   return address ? database_->find(*address) : country_code{};
 }
 
-std::optional<io::ip_address> viewer_locator::forwarded_for(const http::request& request) const {
+std::optional<io::ip_address> viewer_locator::address_of(const http::request& request) const {
   std::optional<io::ip_address> address = request.peer;
   for (auto hops = listed_values(request, "X-Forwarded-For");
        !hops.empty() && address && io::is_among(*address, proxies_); hops.pop_back()) {

@@ -19,10 +19,11 @@ class viewer_locator {
   viewer_locator(util::scheduler& clock, const cluster::geo_settings& settings);
 
   [[nodiscard]] country_code country_of(const http::request& request, country_code claimed) const;
+  /// The connection's, or if that is a trusted proxy's, the nearest in X-Forwarded-For that is not. Nothing
+  /// if that is no address.
+  [[nodiscard]] std::optional<io::ip_address> address_of(const http::request& request) const;
 
  private:
-  /// The nearest in X-Forwarded-For that is not a trusted proxy's. Nothing if that is no address.
-  [[nodiscard]] std::optional<io::ip_address> forwarded_for(const http::request& request) const;
   void reload_if_changed();
 
   cluster::geo_settings settings_;

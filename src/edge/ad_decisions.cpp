@@ -1,6 +1,6 @@
 #include "edge/ad_decisions.h"
 
-#include <fmt/format.h>
+#include <cmath>
 
 #include "ads/breaks.h"
 #include "model/tracks.h"
@@ -14,7 +14,6 @@ constexpr millis max_wait_ms = promised_ms / 2;
 constexpr millis sweep_ms = 10'000;
 /// A stock player is about this far behind the break's announcement.
 constexpr segment_number segments_ahead = 5;
-constexpr std::size_t max_user_agent_bytes = 256;
 
 /// No server was asked about a session that joined after the break began.
 bool needs_decision(const session_claims& session, const model::advertising& all,
@@ -34,6 +33,13 @@ bool is_behind_another_break(const feed::match& match, const model::ad_break& pa
 
 bool came_in_time(const ad_decision& decision, const model::ad_break& pause) {
   return decision.decided_ms < pause.began_ms();
+}
+
+ads::vast_error why_left_out(bool is_uploaded, bool has_expired) {
+  if (!is_uploaded) {
+    return ads::vast_error::file_not_found;
+  }
+  return has_expired ? ads::vast_error::too_late : ads::vast_error::too_long;
 }
 
 }  // namespace
@@ -73,9 +79,8 @@ void ad_decisions::follow(const session_request& request, const viewer_slot& slo
     return;
   }
   const viewer_ref& known = enter(request.session, request.match);
-  if (known->headers.empty()) {
-    known->headers = fmt::format("X-Device-IP: {}\r\nX-Device-User-Agent: {}\r\n", request.http.peer.text(),
-                                 request.http.header("User-Agent").substr(0, max_user_agent_bytes));
+  if (!known->device && client_) {
+    known->device = device_of(request.http);
   }
   const auto held = request.match.find(number);
   settle_if_near(
@@ -140,8 +145,10 @@ void ad_decisions::adopt(const viewer& of, choice& known, const ad_decision& dec
   ads::decided_ads listed;
   listed.ParseFromString(decision.ads);
   known.chosen.clear();
+  known.expires_s.clear();
   for (const ads::decided_ads::ad& ad : listed.ads()) {
     known.chosen.push_back(ad.creative());
+    known.expires_s.push_back(ad.expires_s());
   }
   known.beacons = client_ && !known.chosen.empty()
                       ? std::make_shared<pod_beacons>(edge_.sessions, *client_, of.session, std::move(listed))
@@ -211,12 +218,23 @@ std::optional<ads::pod> ad_decisions::pod_of(const session_claims& session, cons
                  ? std::optional(ads::planned_pod(all, pause, session))
                  : std::nullopt;
     }
-    if (ads::pod chosen = ads::fitting_pod(all, pause, known->chosen);
+    if (ads::pod chosen = ads::fitting_pod(all, pause, unexpired(*known, pause));
         !chosen.empty() && came_in_time(known->decision, pause)) {
       return chosen;
     }
   }
   return ads::planned_pod(all, pause, session);
+}
+
+ads::pod ad_decisions::unexpired(const choice& known, const model::ad_break& pause) {
+  ads::pod valid;
+  for (std::size_t index = 0; index < known.chosen.size(); ++index) {
+    const millis expires_ms = millis{known.expires_s[index]} * 1000;
+    if (expires_ms == 0 || pause.began_ms() - known.decision.decided_ms <= expires_ms) {
+      valid.push_back(known.chosen[index]);
+    }
+  }
+  return valid;
 }
 
 bool ad_decisions::knows_pod(const session_id& session, const model::ad_break& pause) const {
@@ -238,28 +256,48 @@ std::function<void()> ad_decisions::on_storing(const session_id& session, const 
     return nullptr;
   }
   // By then the viewer may have left, and its choice been forgotten.
-  return [this, of, held, chosen = known->chosen, beacons = known->beacons] {
+  const auto kept =
+      std::make_shared<const choice>(choice{.decision = {.decided_ms = known->decision.decided_ms},
+                                            .chosen = known->chosen,
+                                            .expires_s = known->expires_s,
+                                            .beacons = known->beacons});
+  return [this, of, held, kept] {
     const model::ad_break& played = held->sealed.ad_break();
     edge_.sessions.take_ad_events(of->session.match, of->session.session,
                                   {played.first_segment(), played.end_segment() - 1},
-                                  [=, this](const std::vector<impression>& events) {
-                                    send_beacons(*of, held->sealed.ad_break(), chosen, *beacons, events);
+                                  [this, of, held, kept](const std::vector<impression>& events) {
+                                    send_beacons(*of, held->sealed.ad_break(), *kept, events);
                                   });
   };
 }
 
-void ad_decisions::send_beacons(const viewer& of, const model::ad_break& pause, const ads::pod& chosen,
-                                pod_beacons& beacons, const std::vector<impression>& due) const {
+void ad_decisions::send_beacons(const viewer& of, const model::ad_break& pause, const choice& known,
+                                const std::vector<impression>& due) const {
   const model::advertising& all = of.advertising();
   const model::ad_server* server = ads::server_of(all, pause);
+  const ads::pod valid = unexpired(known, pause);
+  const ads::pod played = ads::fitting_pod(all, pause, valid);
+  if (server == nullptr || due.empty()) {
+    return;
+  }
+  const ads::ad_client::viewer_ref on_behalf = describe(of, *server, pause.number());
   for (const impression& each : due) {
-    auto events = ads::events_of(all, each.sponsor);
-    const auto* named = std::ranges::find_if(chosen, [&](creative_id one) {
-      return events && ads::creative_in(all, pause, one) == events->creative;
-    });
-    if (events && server != nullptr && named != chosen.end()) {
-      events->creative = *named;
-      beacons.send(describe(of, *server, pause.number()), each.sponsor, *events);
+    const std::optional<ads::counted_events> events = ads::events_of(all, each.sponsor);
+    if (!events) {
+      continue;
+    }
+    // The ads that are left out are reported with the break's first start, which only one edge takes.
+    const bool opens = events->first == 0 && !played.empty() && events->creative == played.front();
+    for (const creative_id named : known.chosen) {
+      const std::optional<creative_id> creative = ads::creative_in(all, pause, named);
+      const bool is_played = creative && std::ranges::count(played, *creative) > 0;
+      if (is_played && creative == events->creative) {
+        const auto length_ms = std::llround(all.creatives(events->creative).slots() * all.slot_s() * 1000);
+        known.beacons->send_played(on_behalf, {named, events->first, events->end}, length_ms);
+      } else if (!is_played && opens) {
+        known.beacons->send_left_out(
+            on_behalf, named, why_left_out(creative.has_value(), std::ranges::count(valid, named) == 0));
+      }
     }
   }
 }

@@ -25,8 +25,13 @@ class ad_decisions {
  public:
   explicit ad_decisions(const edge_context& edge) : edge_(edge), timer_(edge.clock) {}
 
-  /// Until then it asks no server.
-  void reach_servers_by(ads::web_getter get) { client_.emplace(edge_.clock, std::move(get)); }
+  using address_finder = std::function<std::optional<io::ip_address>(const http::request&)>;
+
+  /// Until then it asks no server. `address_of` gives a viewer's own address, for third parties.
+  void reach_servers_by(ads::web_getter get, address_finder address_of) {
+    client_.emplace(edge_.clock, std::move(get));
+    address_of_ = std::move(address_of);
+  }
 
   /// For each request for a segment.
   void note(const session_request& request, const viewer_slot& slot, segment_number number) {
@@ -55,9 +60,10 @@ class ad_decisions {
 
   /// What this edge knows of one opportunity.
   struct choice {
-    ad_decision decision;                  // until it is settled, the one that this edge offers
-    ads::pod chosen;                       // its creatives
-    std::shared_ptr<pod_beacons> beacons;  // null for the house ads
+    ad_decision decision;                             // until it is settled, the one that this edge offers
+    ads::pod chosen;                                  // its creatives
+    absl::InlinedVector<std::uint32_t, 4> expires_s;  // of each
+    std::shared_ptr<pod_beacons> beacons;             // null for the house ads
     bool proposing = false;
     bool settled = false;
     bool forgotten = false;  // by the replicas, so the house ads stand in
@@ -73,7 +79,7 @@ class ad_decisions {
   struct viewer {
     session_claims session;
     const feed::match* match = nullptr;
-    std::string headers;  // that describe its device
+    std::optional<ads::device> device;
     std::map<ad_opportunity, choice> choices;
     inquiry asking;
     std::optional<segment_number> last_picture;
@@ -104,8 +110,10 @@ class ad_decisions {
   void adopt(const viewer& of, choice& known, const ad_decision& decision);
   static void wake(choice& known);
   void tick();
-  void send_beacons(const viewer& of, const model::ad_break& pause, const ads::pod& chosen,
-                    pod_beacons& beacons, const std::vector<impression>& due) const;
+  /// Of the server's ads, those that had not expired when the break began.
+  static ads::pod unexpired(const choice& known, const model::ad_break& pause);
+  void send_beacons(const viewer& of, const model::ad_break& pause, const choice& known,
+                    const std::vector<impression>& due) const;
 
   // ad_decisions_asking.cpp
   void ask_if_due(const viewer_ref& of, segment_number number);
@@ -114,12 +122,15 @@ class ad_decisions {
   static bool is_open(viewer& of, ad_opportunity at);
   void read_in_turn(match_state& state);
   void ask_in_turn(const feed::match& match, match_state& state);
-  void take_answer(const viewer_ref& of, ad_opportunity at, const ads::ad_client::offer& answer);
+  void take_answer(const viewer_ref& of, ad_opportunity at, const ads::ad_client::viewer_ref& asked,
+                   const ads::ad_client::offer& answer);
+  [[nodiscard]] ads::device device_of(const http::request& request) const;
   [[nodiscard]] ads::ad_client::viewer_ref describe(const viewer& of, const model::ad_server& server,
                                                     std::uint32_t break_number) const;
 
   const edge_context& edge_;
   std::optional<ads::ad_client> client_;
+  address_finder address_of_;
   absl::node_hash_map<session_id, viewer_ref> viewers_;
   std::map<match_id, match_state> matches_;
   int reading_ = 0;

@@ -5,6 +5,7 @@
 
 #include "ads/breaks.h"
 #include "edge/ad_decisions.h"
+#include "http/http_client.h"
 #include "model/session_text.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -23,6 +24,7 @@ constexpr int max_storing = 32;
 constexpr int max_failures = 6;
 /// It doubles with each failure.
 constexpr millis first_pause_ms = 2000;
+constexpr std::size_t max_device_header_bytes = 512;
 constexpr std::size_t max_beacon_bytes = std::size_t{1} << 20;
 
 void count_decision(const char* result) {
@@ -31,8 +33,9 @@ void count_decision(const char* result) {
       .Increment();
 }
 
-/// Those that have been uploaded, each once.
-ads::decided_ads usable_ads(const model::advertising& all, const std::vector<ads::vast_ad>& offered) {
+/// Those that have been uploaded, each once. The server is told why any other is not.
+ads::decided_ads usable_ads(const model::advertising& all, const std::vector<ads::vast_ad>& offered,
+                            ads::ad_client& client, const ads::ad_client::viewer_ref& asked) {
   ads::decided_ads usable;
   for (const ads::vast_ad& ad : offered) {
     const auto ids = [&ad] { return fmt::format("{:.200}", fmt::to_string(fmt::join(ad.ids, " "))); };
@@ -42,13 +45,15 @@ ads::decided_ads usable_ads(const model::advertising& all, const std::vector<ads
     }
     if (!creative) {
       log::warn("an ad server chose a creative that has not been uploaded", {{"ids", ids()}});
-    } else if (std::ranges::count(usable.ads(), *creative, &ads::decided_ads::ad::creative) == 0) {
-      ads::decided_ads::ad& added = *usable.add_ads();
-      added.set_creative(*creative);
-      added.mutable_beacons()->Add(ad.beacons.begin(), ad.beacons.end());
+      client.report_error(asked, ad.listed, ads::vast_error::file_not_found);
+    } else if (std::ranges::count(usable.ads(), *creative, &ads::decided_ads::ad::creative) > 0) {
+      client.report_error(asked, ad.listed, ads::vast_error::not_playable);
+    } else {
+      (*usable.add_ads() = ad.listed).set_creative(*creative);
       if (usable.ByteSizeLong() > max_beacon_bytes) {
         log::warn("an ad is skipped, since its pod's beacons would pass 1 MiB", {{"ids", ids()}});
         usable.mutable_ads()->RemoveLast();
+        client.report_error(asked, ad.listed, ads::vast_error::other);
       }
     }
   }
@@ -133,19 +138,27 @@ void ad_decisions::ask_in_turn(const feed::match& match, match_state& state) {
     }
     --state.allowance;
     ++asking_;
-    client_->ask(describe(*of, server, at.break_number), [this, of, at](const ads::ad_client::offer& answer) {
+    const ads::ad_client::viewer_ref asked = describe(*of, server, at.break_number);
+    client_->ask(asked, [this, of, at, asked](const ads::ad_client::offer& answer) {
       --asking_;
-      take_answer(of, at, answer);
+      take_answer(of, at, asked, answer);
     });
   }
 }
 
-void ad_decisions::take_answer(const viewer_ref& of, ad_opportunity at, const ads::ad_client::offer& answer) {
-  const ads::decided_ads usable = usable_ads(of->advertising(), answer.ads);
+void ad_decisions::take_answer(const viewer_ref& of, ad_opportunity at,
+                               const ads::ad_client::viewer_ref& asked, const ads::ad_client::offer& answer) {
+  if (!client_) {
+    return;
+  }
+  const ads::decided_ads usable = usable_ads(of->advertising(), answer.ads, *client_, asked);
   const std::optional<millis> now_ms = edge_.time.now_ms();
-  const bool in_time = client_ && now_ms && is_open(*of, at);
+  const bool in_time = now_ms && is_open(*of, at);
   if (usable.ads().empty() || !in_time) {
     count_decision(usable.ads().empty() ? "no_ad" : "too_late");
+    for (const ads::decided_ads::ad& ad : usable.ads()) {
+      client_->report_error(asked, ad, ads::vast_error::too_late);
+    }
     in_time && !answer.may_pass ? settle(of, at) : ask_later(*of, at);
     return;
   }
@@ -153,7 +166,9 @@ void ad_decisions::take_answer(const viewer_ref& of, ad_opportunity at, const ad
   ads::decided_ads brief;
   brief.set_beacons_hash(util::stable_hash(beacons));
   for (const ads::decided_ads::ad& ad : usable.ads()) {
-    brief.add_ads()->set_creative(ad.creative());
+    ads::decided_ads::ad& added = *brief.add_ads();
+    added.set_creative(ad.creative());
+    added.set_expires_s(ad.expires_s());
   }
   choice& known = of->choices[at];
   adopt(*of, known, {.decided_ms = *now_ms, .ads = brief.SerializeAsString()});
@@ -167,6 +182,20 @@ void ad_decisions::take_answer(const viewer_ref& of, ad_opportunity at, const ad
                                });
 }
 
+ads::device ad_decisions::device_of(const http::request& request) const {
+  const auto header = [&request](std::string_view name) {
+    return std::string(request.header(name).substr(0, max_device_header_bytes));
+  };
+  const std::optional<io::ip_address> address = address_of_(request);
+  // A browser tells other sites only its page's origin. The rest can hold a token.
+  const std::string page = header("Referer").empty() ? header("Origin") : header("Referer");
+  return {.address = address ? address->text() : "",
+          .user_agent = header("User-Agent"),
+          .page_origin = ads::host_of(page).empty() ? "" : std::string(http::split_url(page).origin),
+          .accept_language = header("Accept-Language"),
+          .requested_with = header("X-Requested-With")};
+}
+
 ads::ad_client::viewer_ref ad_decisions::describe(const viewer& of, const model::ad_server& server,
                                                   std::uint32_t break_number) const {
   const model::catalogue& choices = of.match->info.choices();
@@ -177,8 +206,8 @@ ads::ad_client::viewer_ref ad_decisions::describe(const viewer& of, const model:
                  .country = std::string(of.session.country.text()),
                  .language = language < choices.languages_size() ? choices.languages(language) : "",
                  .break_number = break_number,
-                 .now_ms = edge_.time.now_ms().value_or(0)},
-      .headers = of.headers});
+                 .now_ms = edge_.time.now_ms().value_or(0),
+                 .device = of.device.value_or(ads::device())}});
 }
 
 }  // namespace touchline::edge

@@ -142,7 +142,8 @@ class node final : viewer_link {
     if (!context.settings.agent_listen.empty()) {
       agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge_); });
     }
-    core_.segments().decisions().reach_servers_by(ads::getter_on(context.loop));
+    core_.segments().decisions().reach_servers_by(
+        ads::getter_on(context.loop), std::bind_front(&territory_gate::address_of, &territories_));
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     feed_->watch([this, &loop = context.loop, &time = context.time,
                   started_ms = context.loop.now_ms()](const feed::match& match) {

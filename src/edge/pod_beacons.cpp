@@ -6,13 +6,26 @@
 
 namespace touchline::edge {
 
-void pod_beacons::send(const ads::ad_client::viewer_ref& viewer, std::uint16_t counter,
-                       ads::counted_events events) {
-  if (!due_.try_emplace(counter, events).second || fetching_) {
+void pod_beacons::send_played(const ads::ad_client::viewer_ref& viewer, ads::counted_events events,
+                              millis length_ms) {
+  send_once(viewer, {events.creative, events.first}, [=, this](const ads::decided_ads::ad& ad) {
+    client_.report_play(viewer, ad, events.first, events.end, length_ms);
+  });
+}
+
+void pod_beacons::send_left_out(const ads::ad_client::viewer_ref& viewer, creative_id creative,
+                                ads::vast_error why) {
+  send_once(viewer, {creative, std::nullopt}, [=, this](const ads::decided_ads::ad& ad) {
+    ad.sequence() != 0 ? client_.report_error(viewer, ad, why) : client_.report_unused(viewer, ad);
+  });
+}
+
+void pod_beacons::send_once(const ads::ad_client::viewer_ref& viewer, occasion of, const sender& send) {
+  if (!due_.try_emplace(of, send).second || fetching_) {
     return;
   }
   if (listed_.beacons_hash() == 0) {
-    send_due(viewer);
+    send_due();
     return;
   }
   fetching_ = true;
@@ -20,7 +33,7 @@ void pod_beacons::send(const ads::ad_client::viewer_ref& viewer, std::uint16_t c
                        [self = shared_from_this(), viewer](const std::string& found) {
                          self->fetching_ = false;
                          if (!found.empty() && self->listed_.ParseFromString(found)) {
-                           self->send_due(viewer);
+                           self->send_due();
                          } else {
                            log::warn("no replica gave an ad's beacons",
                                      {{"break", viewer->macros.break_number}});
@@ -28,17 +41,12 @@ void pod_beacons::send(const ads::ad_client::viewer_ref& viewer, std::uint16_t c
                        });
 }
 
-void pod_beacons::send_due(const ads::ad_client::viewer_ref& viewer) {
-  for (auto& [counter, waiting] : due_) {
-    const ads::counted_events events = std::exchange(waiting, {});
-    const auto ad = std::ranges::find(listed_.ads(), events.creative, &ads::decided_ads::ad::creative);
-    if (ad == listed_.ads().end()) {
-      continue;
-    }
-    for (const ads::beacon& each : ad->beacons()) {
-      if (each.event() >= events.first && each.event() < events.end) {
-        client_.send_beacon(viewer, each.url());
-      }
+void pod_beacons::send_due() {
+  for (auto& [of, waiting] : due_) {
+    const sender send = std::exchange(waiting, nullptr);
+    const auto ad = std::ranges::find(listed_.ads(), of.first, &ads::decided_ads::ad::creative);
+    if (send && ad != listed_.ads().end()) {
+      send(*ad);
     }
   }
 }

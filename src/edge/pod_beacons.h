@@ -19,17 +19,25 @@ class pod_beacons : public std::enable_shared_from_this<pod_beacons> {
               ads::decided_ads listed)
       : store_(store), client_(client), session_(std::move(session)), listed_(std::move(listed)) {}
 
-  void send(const ads::ad_client::viewer_ref& viewer, std::uint16_t counter, ads::counted_events events);
+  /// The events' creative is the one that the server named, though a replacement may have been played.
+  void send_played(const ads::ad_client::viewer_ref& viewer, ads::counted_events events, millis length_ms);
+  /// For an ad of the pod that is an error. A spare has only gone unused.
+  void send_left_out(const ads::ad_client::viewer_ref& viewer, creative_id creative, ads::vast_error why);
 
  private:
-  void send_due(const ads::ad_client::viewer_ref& viewer);
+  using sender = std::function<void(const ads::decided_ads::ad&)>;
+  /// A creative and its first event, or nothing if it is left out.
+  using occasion = std::pair<creative_id, std::optional<std::size_t>>;
+
+  void send_once(const ads::ad_client::viewer_ref& viewer, occasion of, const sender& send);
+  void send_due();
 
   sessions::session_store& store_;
   ads::ad_client& client_;
   session_claims session_;
   ads::decided_ads listed_;
-  /// By counter. An entry is emptied once its beacons have gone.
-  std::map<std::uint16_t, ads::counted_events> due_;
+  /// An entry is emptied once its beacons have gone.
+  std::map<occasion, sender> due_;
   bool fetching_ = false;
 };
 

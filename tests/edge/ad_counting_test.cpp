@@ -314,5 +314,34 @@ TEST_F(served_break, known_issue_two_edges_that_store_at_one_moment_both_send_th
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starts, 1), "");
 }
 
+/// The break has room for one ad, and begins about 6 s after the answer.
+TEST(ad_servers, are_told_why_each_ad_was_not_played) {
+  const auto ad = [](std::string_view id, std::string_view attributes, int expires_s = 3600) {
+    return fmt::format(
+        "<Ad id='{0}' {1}><InLine><Expires>{2}</Expires><Error>http://ads/{0}/[ERRORCODE]</Error>"
+        "<Impression>http://ads/{0}/seen</Impression><Creatives><Creative><Linear><TrackingEvents>"
+        "<Tracking event='notUsed'>http://ads/{0}/unused</Tracking>"
+        "</TrackingEvents></Linear></Creative></Creatives></InLine></Ad>",
+        id, attributes, expires_s);
+  };
+  for (const bool expires : {false, true}) {
+    ad_watcher viewer(1);
+    viewer.vast = "<VAST>" + ad("lost", "sequence='1'") + ad("a", "sequence='2'", expires ? 2 : 3600) +
+                  ad("b", "sequence='3'") + ad("house", "") + "</VAST>";
+    for (int index = 0; index < 4; ++index) {
+      viewer.watch(0);
+    }
+    viewer.open_break();
+    viewer.play_all(1, {0, 1});
+    viewer.cluster.world.run_for(storing_ms);
+    viewer.play_all(2, {0, 1});
+    viewer.cluster.world.run_for(storing_ms);
+    EXPECT_THAT(viewer.beacons,
+                ::testing::UnorderedElementsAre(
+                    "http://ads/lost/401", expires ? "http://ads/a/304" : "http://ads/a/seen",
+                    expires ? "http://ads/b/seen" : "http://ads/b/202", "http://ads/house/unused"));
+  }
+}
+
 }  // namespace
 }  // namespace touchline::testing

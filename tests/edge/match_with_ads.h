@@ -217,6 +217,7 @@ class match_with_ads {
   int refusals = 0;               // that the server has yet to give
   std::size_t padding_bytes = 0;  // of each beacon
   int answers = 0;
+  std::string vast;  // in place of the usual answer
   std::vector<std::string> tracked{"complete"};
   std::vector<std::string> beacons;
   std::function<void(node_id)> before_answer = [](node_id /*asker*/) {};
@@ -238,7 +239,8 @@ class match_with_ads {
     edge.core.segments().decisions().reach_servers_by(
         [this, &edge](const std::string& url, auto&, const ads::web_callback& done) {
           edge.host.after(server_takes_ms, [this, &edge, url, done] { done(serve(edge.view.self(), url)); });
-        });
+        },
+        [](const http::request& request) { return request.peer; });
   }
 
   ads::web_answer serve(node_id asker, const std::string& url) {
@@ -250,6 +252,9 @@ class match_with_ads {
       return {503};
     }
     before_answer(asker);
+    if (!vast.empty()) {
+      return {200, vast};
+    }
     const char* name = ++answers % 2 == 1 ? "a" : "b";
     std::string trackers;
     for (const std::string& event : tracked) {

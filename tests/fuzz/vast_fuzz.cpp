@@ -16,9 +16,10 @@ void fuzz_one(std::string_view input) {
     require(!ads::may_fetch(server, url) ||
             absl::EndsWithIgnoreCase(touchline::http::split_url(url).origin, ".example.com"));
   };
-  for (const ads::vast_ad& ad : ads::read_vast(input).value_or(std::vector<ads::vast_ad>())) {
+  const ads::vast_document document = ads::read_vast(input).value_or(ads::vast_document());
+  for (const ads::vast_ad& ad : document.ads) {
     check(ad.wrapped_url);
-    for (const ads::beacon& each : ad.beacons) {
+    for (const ads::beacon& each : ad.listed.beacons()) {
       check(each.url());
     }
   }

@@ -16,6 +16,9 @@ class territory_gate {
   [[nodiscard]] country_code country_of(const http::request& request, country_code claimed = {}) const {
     return locator_.country_of(request, claimed);
   }
+  [[nodiscard]] std::optional<io::ip_address> address_of(const http::request& request) const {
+    return locator_.address_of(request);
+  }
   /// Refuses the join, or runs `next`, now or later, with the member as its session's URL is to describe it.
   /// `located` is the request's own country.
   void pass(const feed::match& match, auth::member member, country_code located,
