@@ -99,8 +99,8 @@ void exchange::cancel() {
 }
 
 void exchange::follow(const std::function<void()>& on_delivered, const std::function<millis()>& expires_ms) {
-  if (expires_ms && !may_expire()) {
-    sending_before_ = io::sending_time_of(fd());
+  if (!may_expire()) {
+    sending_before_.reset();
   }
   deliveries_.add(on_delivered, expires_ms);
   if (expires_ms) {
@@ -135,6 +135,9 @@ void exchange::sweep(millis now_ms) {
 void exchange::time_expiry() {
   last_copy_due_ms_ = 0;
   if (const millis at_ms = now_ms(); expires_soon(at_ms)) {
+    if (!sending_before_) {  // nearly every response has arrived by now, and is spared this system call
+      sending_before_ = io::sending_time_of(fd());
+    }
     expiry_timer_.once(std::max<millis>(deliveries_.expiry_ms() - at_ms, 1), [this] { enforce_expiry(); });
   }
 }
@@ -154,7 +157,8 @@ void exchange::enforce_expiry() {
     return;
   }
   // A player that reads only as it plays has as good as buffered the rest, and may be unable to ask again.
-  if (io::sending_time_of(fd()).reader_set_pace_since(sending_before_) ||
+  const io::sending_time sending = io::sending_time_of(fd());
+  if (sending.reader_set_pace_since(sending_before_.value_or(sending)) ||
       (finish_once_begun_ && has_begun_to_arrive())) {
     deliveries_.waive_expiry();
     return;

@@ -10,6 +10,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "http/delivery_watch.h"
@@ -114,8 +115,9 @@ class exchange final : public responder, public body_writer::target, public exch
   std::span<const std::byte> transport_memory_;
   std::uint64_t serial_ = 0;
   std::uint64_t wire_start_ = 0;
-  millis last_copy_due_ms_ = 0;      // 0 until it has expired
-  io::sending_time sending_before_;  // its oldest piece that may expire
+  millis last_copy_due_ms_ = 0;  // 0 until it has expired
+  /// From when a piece that was still on its way first came near its expiry. A stalled process can miss that.
+  std::optional<io::sending_time> sending_before_;
   std::uint32_t viewer_ = 0;
   traffic_class traffic_ = traffic_class::other;
   state state_ = state::ended;

@@ -22,6 +22,10 @@ tcp_info info_of(int fd) {
   return info;
 }
 
+bool is_window_closed(const tcp_info& info) {
+  return info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss;
+}
+
 }  // namespace
 
 bool is_connecting(int fd) {
@@ -39,7 +43,9 @@ bool is_backlogged(int fd) {
 
 sending_time sending_time_of(int fd) {
   const tcp_info info = info_of(fd);
-  return {.busy_us = info.tcpi_busy_time, .not_reading_us = info.tcpi_rwnd_limited};
+  return {.busy_us = info.tcpi_busy_time,
+          .not_reading_us = info.tcpi_rwnd_limited,
+          .not_reading = is_window_closed(info)};
 }
 
 millis round_trip_bound_ms(int fd) {
@@ -66,7 +72,7 @@ std::optional<tcp_progress> progress_of(int fd) {
   if (info.tcpi_state != established && info.tcpi_state != close_wait) {
     return std::nullopt;
   }
-  const bool window_closed = info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss;
+  const bool window_closed = is_window_closed(info);
   return tcp_progress{.acknowledged_bytes = info.tcpi_bytes_acked,
                       .retransmits = info.tcpi_total_retrans,
                       .packet_bytes = info.tcpi_snd_mss,

@@ -15,13 +15,16 @@ bool is_connecting(int fd);
 bool peer_has_closed(int fd);
 /// It holds bytes that it could not send yet, or that it is sending again.
 bool is_backlogged(int fd);
-/// Both are since the connection began.
+/// The times are since the connection began.
 struct sending_time {
   std::uint64_t busy_us = 0;         // it had bytes to send
   std::uint64_t not_reading_us = 0;  // and the peer's program was not taking them
+  bool not_reading = false;          // at this moment
 
+  /// For most of the time since then, or now if the kernel has counted no time in between.
   [[nodiscard]] bool reader_set_pace_since(const sending_time& start) const {
-    return 2 * (not_reading_us - start.not_reading_us) > busy_us - start.busy_us;
+    return busy_us == start.busy_us ? not_reading
+                                    : 2 * (not_reading_us - start.not_reading_us) > busy_us - start.busy_us;
   }
 };
 sending_time sending_time_of(int fd);

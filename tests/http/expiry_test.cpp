@@ -137,6 +137,31 @@ TEST_F(expiry, a_client_that_reads_at_its_own_pace_gets_all_of_it) {
   EXPECT_TRUE(client.receive_all().ends_with("the end"));
 }
 
+TEST_F(expiry, also_if_its_expiry_was_still_far_off_when_it_was_written) {
+  raw_client client = ask_with("Connection: close\r\n");
+  answer(large, in_ms(2000));
+  harness::run_for(events, 2200);
+  EXPECT_TRUE(client.receive_all().ends_with("the end"));
+}
+
+TEST_F(expiry, and_if_the_server_was_stalled_from_then_until_after_it) {
+  raw_client client = ask_with("Connection: close\r\n");
+  answer(large, in_ms(1600));
+  std::this_thread::sleep_for(std::chrono::milliseconds(1700));
+  harness::run_for(events, 100);
+  EXPECT_TRUE(client.receive_all().ends_with("the end"));
+}
+
+TEST_F(expiry, such_a_stall_does_not_excuse_the_network) {
+  raw_client client = ask_with("");
+  hold_up(client, [&] {
+    answer(nullptr, in_ms(1600));
+    std::this_thread::sleep_for(std::chrono::milliseconds(1700));
+    await_reset();
+  });
+  EXPECT_FALSE(arrives(client));
+}
+
 TEST_F(expiry, but_a_pause_during_an_earlier_response_excuses_nothing) {
   raw_client client = ask_with("");
   const std::array chain{share("the first")};
