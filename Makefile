@@ -7,7 +7,7 @@
 #   make fuzz      every parser, briefly and from a fixed seed
 #   make lint      formats and static checks
 #   make format    format every source file
-#   make bench     viewers per core, against h2o, nginx and Varnish; bench-hd and bench-small are its halves
+#   make bench     viewers per core, against h2o, nginx and Varnish; its parts are bench-hd, bench-small and bench-cores
 #   make bench-pixels  overlays in the picture, against encoding each with ffmpeg
 #   make package   a .deb in build/release
 #   make install   into PREFIX
@@ -73,7 +73,11 @@ format: test-tools
 	scripts/install-packages lint
 	scripts/format
 
-bench: bench-hd bench-small
+.PHONY: bench-cores
+bench: bench-hd bench-small bench-cores
+
+bench-cores: bench-build
+	bench/cores/compare.py $(RELEASE)
 
 bench-hd: bench-build
 	$(RELEASE)/touchline_bench --hd --cores 1 --out build/bench-hd-1.json

@@ -18,3 +18,6 @@ target_link_libraries(touchline_pixel_bench PRIVATE touchline_all GTest::gtest)
 
 add_executable(touchline_fill_ledger fill_ledger.cpp)
 target_link_libraries(touchline_fill_ledger PRIVATE touchline_sessions)
+
+add_executable(touchline_bench_viewers cores/viewers.cpp cores/line.cpp cores/http2_line.cpp)
+target_link_libraries(touchline_bench_viewers PRIVATE touchline_http touchline_model)
