@@ -42,6 +42,7 @@ bool exchange::sends_body(const response& start) const {
 }
 
 void exchange::respond(const response& start) {
+  TOUCHLINE_ASSERT(clock_.runs_here());
   if (observer_) {
     (*observer_)(start);
   }
@@ -62,7 +63,7 @@ void exchange::respond(const response& start) {
 }
 
 void exchange::write(const body_piece& piece) {
-  TOUCHLINE_ASSERT(state_ == state::asked);
+  TOUCHLINE_ASSERT(state_ == state::asked && clock_.runs_here());
   state_ = state::sending;
   // The piece's views may point into the source.
   const std::shared_ptr<body_source> kept = piece.last ? std::exchange(source_, nullptr) : source_;

@@ -1,5 +1,6 @@
 #include "io/loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
@@ -129,20 +130,21 @@ struct loop::state {
       std::make_unique_for_overwrite<std::array<char, read_buffer_bytes>>();
 
   std::atomic<bool> stopping = false;
+  std::atomic<std::thread::id> running_on;
   std::mutex posted_mutex;
-  std::vector<std::function<void()>> posted;
+  std::vector<task> posted;
 
   std::unique_ptr<workers> name_lookups;
 };
 
 void loop::state::run_posted() {
-  std::vector<std::function<void()>> tasks;
+  std::vector<task> tasks;
   {
     const std::lock_guard lock(posted_mutex);
     tasks.swap(posted);
   }
-  for (const auto& task : tasks) {
-    task();
+  for (task& each : tasks) {
+    std::exchange(each, nullptr)();
   }
 }
 
@@ -299,6 +301,10 @@ loop::~loop() {
 
 void loop::run() {
   state& self = *state_;
+  TOUCHLINE_ASSERT(runs_here());
+  const absl::Cleanup leave = [&self, before = self.running_on.exchange(std::this_thread::get_id())] {
+    self.running_on = before;
+  };
   bool had_input = false;
   while (!self.stopping.exchange(false)) {
     if (had_input && self.gathers_input && self.time_to_wait_ms(now_ms()) != 0) {
@@ -314,9 +320,9 @@ void loop::stop() {
   eventfd_write(state_->wakeup.get(), 1);
 }
 
-void loop::post(std::function<void()> task) {
+void loop::post(task work) {
   std::unique_lock lock(state_->posted_mutex);
-  state_->posted.push_back(std::move(task));
+  state_->posted.push_back(std::move(work));
   if (state_->posted.size() == 1) {
     lock.unlock();
     eventfd_write(state_->wakeup.get(), 1);
@@ -331,6 +337,11 @@ void loop::on_signal(int signal, std::function<void()> handler) {
   state_->signal_handlers[signal] = std::move(handler);
   signal_routes.at(signal).wakeup = state_->wakeup.get();
   set_signal_handler(signal, route_signal);
+}
+
+bool loop::runs_here() const {
+  const std::thread::id runner = state_->running_on.load(std::memory_order_relaxed);
+  return runner == std::this_thread::get_id() || runner == std::thread::id();
 }
 
 millis loop::now_ms() const {
@@ -359,11 +370,13 @@ millis loop::next_tick_in_ms(millis period_ms) const {
   return period_ms - (now_ms() - state_->started_ms) % std::gcd(period_ms, max_wait_ms);
 }
 
-loop::timer_id loop::after(millis delay_ms, priority level, std::function<void()> task) {
-  return state_->timers.add(now_ms() + std::max<millis>(delay_ms, 0), level, std::move(task));
+loop::timer_id loop::after(millis delay_ms, priority level, std::function<void()> work) {
+  TOUCHLINE_ASSERT(runs_here());
+  return state_->timers.add(now_ms() + std::max<millis>(delay_ms, 0), level, std::move(work));
 }
 
 void loop::cancel(timer_id id) {
+  TOUCHLINE_ASSERT(runs_here());
   state_->timers.take(id);
 }
 

@@ -1,4 +1,4 @@
-// The one thread that owns a process's state: timers, sockets, and results from other threads.
+// One thread and the state that it owns: timers, sockets, and results from other threads.
 // Each turn serves other nodes and their class of timers, and then one slice of whichever other priority
 // class is next (util/priority.h), so no flood of clients starves them.
 #pragma once
@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "util/mailbox.h"
 #include "util/scheduler.h"
 
 namespace touchline::io {
@@ -15,7 +16,7 @@ namespace touchline::io {
 class poller;
 class workers;
 
-class loop final : public util::scheduler {
+class loop final : public util::scheduler, public util::mailbox {
  public:
   /// Raises the process's limit on open files as far as it may go.
   loop();
@@ -25,7 +26,7 @@ class loop final : public util::scheduler {
   void run();
   /// These two may be called from any thread.
   void stop();
-  void post(std::function<void()> task);
+  void post(task work) override;
 
   /// After handling input, sleeps for half a millisecond before it waits for more. For a load generator: on
   /// loopback it is the sender that pays to wake a sleeping reader, which no real viewer would cost a server.
@@ -34,6 +35,7 @@ class loop final : public util::scheduler {
   /// The handler runs on the loop.
   void on_signal(int signal, std::function<void()> handler);
 
+  [[nodiscard]] bool runs_here() const override;
   [[nodiscard]] millis now_ms() const override;
   [[nodiscard]] millis wall_ms() const override;
   [[nodiscard]] millis running_ms() const override;
@@ -41,7 +43,7 @@ class loop final : public util::scheduler {
   [[nodiscard]] millis lag_ms(util::priority level) const override;
   [[nodiscard]] millis next_tick_in_ms(millis period_ms) const override;
   using scheduler::after;
-  timer_id after(millis delay_ms, util::priority level, std::function<void()> task) override;
+  timer_id after(millis delay_ms, util::priority level, std::function<void()> work) override;
   void cancel(timer_id id) override;
 
   /// For watchers of the class `peers`.
@@ -75,7 +77,7 @@ class workers {
 
  private:
   struct state;
-  std::shared_ptr<state> state_;
+  std::unique_ptr<state> state_;
 };
 
 }  // namespace touchline::io

@@ -21,8 +21,8 @@ struct task {
 
 }  // namespace
 
-struct workers::state : std::enable_shared_from_this<state> {
-  explicit state(loop& home) : owner(home) {}
+struct workers::state {
+  explicit state(loop& home) : owner(home, home, *this) {}
 
   std::optional<task> next_task() {
     std::unique_lock lock(mutex);
@@ -39,15 +39,15 @@ struct workers::state : std::enable_shared_from_this<state> {
     while (auto next = next_task()) {
       next->job();
       // The job travels back too, so that whatever it holds is released on the loop.
-      owner.post([pool = weak_from_this(), finished = std::move(*next)] {
-        if (!pool.expired() && finished.done) {
+      owner.address().post([finished = std::move(*next)](state& /*pool*/) {
+        if (finished.done) {
           finished.done();
         }
       });
     }
   }
 
-  loop& owner;
+  util::addressee<state> owner;
   std::mutex mutex;
   std::condition_variable wake;
   std::deque<task> tasks;
@@ -56,7 +56,7 @@ struct workers::state : std::enable_shared_from_this<state> {
 };
 
 workers::workers(loop& owner, std::size_t threads, const std::string& name)
-    : state_(std::make_shared<state>(owner)) {
+    : state_(std::make_unique<state>(owner)) {
   for (std::size_t i = 0; i < threads; ++i) {
     auto& thread = state_->threads.emplace_back(&state::work, state_.get());
     pthread_setname_np(thread.native_handle(), name.substr(0, max_thread_name).c_str());

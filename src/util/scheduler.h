@@ -17,6 +17,10 @@ class scheduler {
 
   virtual ~scheduler() = default;
 
+  /// The caller is one of this loop's tasks, or nothing else can be running them. Objects assert it, since
+  /// each belongs to one loop (mailbox.h). It alone may be called from any thread.
+  [[nodiscard]] virtual bool runs_here() const = 0;
+
   /// Monotonic, read afresh at every call, and running while the process is frozen. Leases use this one.
   [[nodiscard]] virtual millis now_ms() const = 0;
   /// Unix time. It can be skewed and can step.

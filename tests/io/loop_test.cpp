@@ -79,6 +79,22 @@ TEST(Loop, TakesTasksFromManyThreads) {
   EXPECT_TRUE(run_until(events, [&] { return ran == 20'000; }));
 }
 
+TEST(Loop, RunsHereOnlyForItsOwnThreadWhileItRuns) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  loop events;
+  bool here = false;
+  bool elsewhere = true;
+  events.post([&] {
+    here = events.runs_here();
+    std::jthread([&] { elsewhere = events.runs_here(); }).join();
+  });
+  EXPECT_TRUE(run_until(events, [&] { return here && !elsewhere; }));
+  std::jthread([&] { EXPECT_TRUE(events.runs_here()); }).join();
+
+  events.post([&] { std::jthread([&] { events.after(0, [] {}); }).join(); });
+  EXPECT_DEATH(harness::run_for(events, 100), "runs_here");
+}
+
 TEST(Loop, HandlesASignalOnTheLoop) {
   loop events;
   int handled = 0;

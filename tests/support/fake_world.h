@@ -40,6 +40,9 @@ class fake_world {
    public:
     node(fake_world& world, node_id id) : world_(world), id_(id) {}
 
+    [[nodiscard]] bool runs_here() const override {
+      return world_.running_ == nullptr || world_.running_ == this;
+    }
     [[nodiscard]] millis now_ms() const override { return local_ms() + monotonic_offset_ms; }
     [[nodiscard]] millis wall_ms() const override { return local_ms() + wall_offset_ms; }
     [[nodiscard]] millis running_ms() const override {
@@ -204,7 +207,9 @@ class fake_world {
       waiting.pop_front();
       lags_[index_of(level)].record(local_ms(), local_ms() - first.since_ms);
       running_class_ = level;
+      const node* const outer = std::exchange(world_.running_, this);
       first.task();
+      world_.running_ = outer;
     }
     /// When the message's last byte leaves.
     millis occupy_link(node_id to, rpc::channel on, std::size_t bytes) {
@@ -279,6 +284,8 @@ class fake_world {
   }
 
   [[nodiscard]] millis now_ms() const { return now_ms_; }
+  /// The same as the running task sees it, which is later if that has spent processor time.
+  [[nodiscard]] millis running_now_ms() const { return running_ != nullptr ? running_->local_ms() : now_ms_; }
   /// Runs a task outside any node, whatever is paused or dead.
   void at(millis when_ms, std::function<void()> task) {
     events_.emplace(std::max(when_ms, now_ms_), std::move(task));
@@ -367,6 +374,7 @@ class fake_world {
   }
 
   millis now_ms_ = 1'000'000;
+  const node* running_ = nullptr;
   std::deque<node> nodes_;
   std::multimap<millis, std::function<void()>> events_;  // equal times keep their order
   std::set<std::pair<node_id, node_id>> cuts_;

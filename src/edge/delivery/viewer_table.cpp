@@ -2,6 +2,7 @@
 
 #include "manifest/targets.h"
 #include "model/session_text.h"
+#include "util/assert.h"
 
 namespace touchline::edge {
 namespace {
@@ -35,6 +36,7 @@ viewer_slot* viewer_table::find(const session_id& session) {
 }
 
 viewer_slot& viewer_table::take(const session_claims& session, bool just_joined) {
+  TOUCHLINE_ASSERT(clock_.runs_here());
   if (spare_.empty()) {
     spare_.push_back(&all_.emplace_back());
   }
@@ -104,6 +106,7 @@ std::optional<double> viewer_table::share_without_cdn() const {
 }
 
 void viewer_table::release(viewer_slot& held) {
+  TOUCHLINE_ASSERT(clock_.runs_here());
   if (!std::exchange(held.taken, false)) {
     return;
   }
