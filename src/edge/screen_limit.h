@@ -59,7 +59,7 @@ class screen_limit {
   absl::flat_hash_map<session_id, suspect> suspects_;
   util::timer sweep_;
   prometheus::Gauge& held_gauge_ =
-      util::gauge("touchline_shared_sessions", "Sessions that this edge is holding to one screen.");
+      util::summed_gauge("touchline_shared_sessions", "Sessions that this edge is holding to one screen.");
   prometheus::Counter& refused_ =
       util::counter("touchline_shared_refusals_total", "Requests for video that such sessions were refused.");
 };

@@ -190,15 +190,15 @@ struct http_server::state {
   std::uint64_t accepted = 0;
   util::timer sweeper;
   util::timer deferral;
-  prometheus::Gauge& connections_gauge = util::gauge("touchline_http_connections", "Open HTTP connections.");
-  prometheus::Gauge& buffered_gauge = util::gauge("touchline_http_buffered_bytes",
+  prometheus::Gauge& connections_gauge = util::summed_gauge("touchline_http_connections", "Open HTTP connections.");
+  prometheus::Gauge& buffered_gauge = util::summed_gauge("touchline_http_buffered_bytes",
                                                   "Memory held by unfinished requests and unsent responses.");
-  prometheus::Gauge& unsent_gauge = util::gauge("touchline_http_unsent_bytes",
+  prometheus::Gauge& unsent_gauge = util::summed_gauge("touchline_http_unsent_bytes",
                                                 "Bytes of responses that clients have not acknowledged yet.");
-  prometheus::Gauge& window_gauge = util::gauge(
+  prometheus::Gauge& window_gauge = util::summed_gauge(
       "touchline_http_window_bytes", "Bytes of responses that may be on their way through the link.");
   prometheus::Gauge& drain_gauge =
-      util::gauge("touchline_http_drain_seconds",
+      util::highest_gauge("touchline_http_drain_seconds",
                   "The median time from writing a segment until its client has all of it.");
 };
 

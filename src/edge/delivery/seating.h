@@ -62,9 +62,9 @@ class seating {
   double other_bytes_a_period_ = 0;
   util::timer review_timer_;
   util::timer period_timer_;
-  prometheus::Gauge& unseated_ =
-      util::gauge("touchline_viewers_unseated",
-                  "Live viewers who get only what is spare, since the edge cannot keep them all on time.");
+  prometheus::Gauge& unseated_ = util::summed_gauge(
+      "touchline_viewers_unseated",
+      "Live viewers who get only what is spare, since the edge cannot keep them all on time.");
 };
 
 }  // namespace touchline::edge

@@ -39,7 +39,8 @@ class standby_handler {
   util::condition_waiters held_;
   util::timer review_timer_;
   util::timer sweep_timer_;
-  prometheus::Gauge& standbys_ = util::gauge("touchline_standbys", "Standby requests that are held here.");
+  prometheus::Gauge& standbys_ =
+      util::summed_gauge("touchline_standbys", "Standby requests that are held here.");
   prometheus::Counter& alarms_ = util::counter("touchline_standby_alarms_total",
                                                "Viewers who were told that their machine had gone silent.");
 };

@@ -26,7 +26,7 @@ viewer_table::viewer_table(util::scheduler& clock, sessions::session_store& sess
     : clock_(clock),
       sessions_(sessions),
       sweep_(clock),
-      viewers_(util::gauge("touchline_viewers", "Viewers who hold a place on this machine.")) {
+      viewers_(util::summed_gauge("touchline_viewers", "Viewers who hold a place on this machine.")) {
   sweep_.every(slot_sweep_ms, [this] { release_silent(); });
 }
 
