@@ -28,8 +28,12 @@ void accepted_connection::begin_loan() {
 bool accepted_connection::account_for(std::size_t held_bytes, bool blocked) {
   server_.blocked_connections += (blocked ? 1 : 0) - (std::exchange(blocked_, blocked) ? 1 : 0);
   const std::size_t held_before = std::exchange(accounted_bytes_, held_bytes);
+  if (held_bytes == held_before) {  // as nearly always, which spares the count that all loops share
+    return true;
+  }
   server_.buffered_bytes += held_bytes - held_before;
-  return held_bytes <= held_before || server_.buffered_bytes <= server_.options.max_buffered_bytes;
+  const std::size_t group_bytes = server_.group->buffered_bytes += held_bytes - held_before;
+  return held_bytes < held_before || !server_.exceeds_memory(server_.buffered_bytes, group_bytes);
 }
 
 void accepted_connection::for_each_shared(io::buffer_visitor visit) const {

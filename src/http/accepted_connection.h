@@ -12,6 +12,7 @@
 #include "http/exchange.h"
 #include "http/http_server.h"
 #include "http/read_gatherer.h"
+#include "http/server_group.h"
 #include "http/write_threads.h"
 #include "io/stream.h"
 
@@ -55,6 +56,18 @@ class accepted_connection : public io::watcher,
   friend class server_connection;
   friend class http2_connection;
 
+  /// What passes from one object to the next, when a connection changes its version of HTTP or its server.
+  struct parcel {
+    io::stream::detached stream;
+    server_group::place place;
+    io::ip_address peer;
+    millis input_after_ms = 0;
+    std::optional<millis> input_seen_ms;
+    bool read_promptly = false;
+  };
+
+  parcel pack();
+  void unpack(parcel moved);
   [[nodiscard]] millis now_ms() const;
   /// When the input that the loop has just reported came, if the loop was watching.
   [[nodiscard]] std::optional<millis> seen_to_come_ms() const;
@@ -75,6 +88,7 @@ class accepted_connection : public io::watcher,
 
   server_context& server_;
   io::stream stream_;
+  server_group::place place_;
   io::ip_address peer_;
   std::uint64_t writes_ = 0;             // numbers them for the send window
   std::uint64_t forgotten_writes_ = 0;   // the socket's progress says nothing of those up to this one
@@ -96,27 +110,48 @@ class accepted_connection : public io::watcher,
 
 /// What the connections of one server share.
 struct server_context {
+  /// A server that is within its own share of the group's memory never pays for what the others hold.
+  [[nodiscard]] bool exceeds_memory(std::size_t own_bytes, std::size_t group_bytes) const {
+    return group_bytes > options.max_buffered_bytes && own_bytes > options.max_buffered_bytes / group->size();
+  }
+
   io::loop& owner;
   http_server_options options;
   http_server::handler on_request;
   http_server::head_handler on_head;
   http_server::refusal_handler on_refusal;
   http_server::body_limiter body_limit;
+  std::shared_ptr<server_group> group =
+      options.group ? options.group : std::make_shared<server_group>(options.listen, std::vector{&owner});
+  std::size_t index = group->index_of(owner);
   congestion::send_window window{owner, options.burst_mbit_s};
   read_gatherer gatherer{owner};
   exchange_pool exchanges{owner};
   std::string date_line;
   write_threads* writers = nullptr;
+  std::vector<std::unique_ptr<accepted_connection>> connections;  // of both versions, open or not
   std::vector<server_connection*> unused;
-  std::vector<std::unique_ptr<accepted_connection>> http2_connections;
   std::vector<http2_connection*> unused_http2;
   boost::intrusive::list<accepted_connection, boost::intrusive::base_hook<standby_hook>,
                          boost::intrusive::constant_time_size<false>>
       standbys;  // newest last
-  std::size_t open_connections = 0;
   std::size_t blocked_connections = 0;
   std::size_t buffered_bytes = 0;
+  std::size_t pinned_bytes = 0;  // at the last sweep
 };
+
+/// One of that kind that is not open.
+template <class Connection>
+Connection& take_unused(server_context& server, std::vector<Connection*>& unused) {
+  if (unused.empty()) {
+    auto made = std::make_unique<Connection>(server);
+    unused.push_back(made.get());
+    server.connections.push_back(std::move(made));
+  }
+  Connection& newest = *unused.back();
+  unused.pop_back();
+  return newest;
+}
 
 inline millis accepted_connection::now_ms() const {
   return server_.owner.now_ms();

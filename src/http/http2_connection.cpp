@@ -18,35 +18,26 @@ constexpr std::size_t max_held_bytes = std::size_t{256} << 10;
 
 }  // namespace
 
-http2_connection& http2_connection::unused_of(server_context& server) {
-  if (server.unused_http2.empty()) {
-    auto made = std::make_unique<http2_connection>(server);
-    server.unused_http2.push_back(made.get());
-    server.http2_connections.push_back(std::move(made));
-  }
-  http2_connection& newest = *server.unused_http2.back();
-  server.unused_http2.pop_back();
-  return newest;
-}
-
 void http2_connection::take_over(accepted_connection& from, const arrival_tracker& handshake,
                                  std::string_view input) {
-  stream_.take_over(from.stream_);
+  unpack(from.pack());
   session_ = std::make_unique<http2_session>(server_, *this, stream_);
-  peer_ = from.peer_;
-  input_after_ms_ = from.input_after_ms_;
-  input_seen_ms_ = from.input_seen_ms_;
+  begin_serving();
   handshake_ = handshake;
-  forgotten_writes_ = offered_writes_ = writes_;
   // Its first request has no longer to come than in HTTP/1.1.
-  used_ms_ =
-      server_.owner.running_ms() + server_.options.request_timeout_ms - server_.options.idle_timeout_ms;
-  read_promptly_ = true;
-  closing_ = resetting_ = false;
+  used_ms_ += server_.options.request_timeout_ms - server_.options.idle_timeout_ms;
   settle_after([&] {
     receive(input);
     handle_requests();
   });
+}
+
+void http2_connection::begin_serving() {
+  handshake_ = {};
+  offered_writes_ = writes_;
+  used_ms_ = server_.owner.running_ms();
+  closing_ = resetting_ = false;
+  may_wait_to_leave_ = true;
 }
 
 void http2_connection::on_ready(std::uint32_t events) {
@@ -154,6 +145,9 @@ void http2_connection::handle_requests() {
     std::ranges::for_each(streams(), &http2_stream::check_delivery);
   }
   for (int served = 0; served < streams_per_turn && next_request() != nullptr; ++served) {
+    if (!handles_here(*next_request())) {
+      return;
+    }
     next_request()->handle(peer_);
   }
   if (!lent_) {
@@ -267,6 +261,10 @@ void http2_connection::settle() {
   if (busy_ || lent_) {
     return;
   }
+  if (const auto owner = std::exchange(leaving_for_, std::nullopt)) {
+    leave(*owner);
+    return;
+  }
   busy_ = true;
   bool wants_thread = false;
   // Again if a source that was stopped has answered another stream.
@@ -348,7 +346,7 @@ void http2_connection::queue_turns() {
   if (has_source_to_ask || stream_.has_input()) {
     stream_.revisit();
   }
-  if (next_request() != nullptr) {
+  if (next_request() != nullptr && (!wait_to_leave_.pending() || can_leave())) {
     events.set_level(request_turn_, reading_level());
     events.revisit(request_turn_);
   }
@@ -356,7 +354,6 @@ void http2_connection::queue_turns() {
 
 void http2_connection::close() {
   set_standby(false);
-  request_turn_.unlink();
   std::ranges::for_each(streams(), &http2_stream::check_delivery);
   // Nothing can stop the kernel from sending what a socket holds once it has been closed in good order.
   if (resetting_ || stream_.queued_bytes() > 0 || std::ranges::any_of(streams(), &http2_stream::may_expire)) {
@@ -367,7 +364,13 @@ void http2_connection::close() {
   remove_finished();
   session_.reset();
   account_for(0, false);
-  --server_.open_connections;
+  place_ = {};
+  become_unused();
+}
+
+void http2_connection::become_unused() {
+  request_turn_.unlink();
+  wait_to_leave_.stop();
   server_.unused_http2.push_back(this);
 }
 

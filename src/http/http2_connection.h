@@ -22,7 +22,9 @@ class http2_connection final : public accepted_connection {
  public:
   using accepted_connection::accepted_connection;
 
-  static http2_connection& unused_of(server_context& server);
+  static http2_connection& unused_of(server_context& server) {
+    return take_unused(server, server.unused_http2);
+  }
   /// `input` has been read already.
   void take_over(accepted_connection& from, const arrival_tracker& handshake, std::string_view input);
   void sweep(millis now_ms, millis running_ms) override;
@@ -58,6 +60,7 @@ class http2_connection final : public accepted_connection {
   };
 
   [[nodiscard]] std::list<http2_stream>& streams() const { return session_->streams(); }
+  void begin_serving();
   void on_ready(std::uint32_t events) override;
   void take_turn(std::uint32_t events, bool handles_requests);
   void settle_after(absl::FunctionRef<void()> work);
@@ -85,15 +88,26 @@ class http2_connection final : public accepted_connection {
   void queue_turns();
   void say_goodbye();
   void close();
+  void become_unused();
+
+  // handoff.cpp
+  /// False if the request is another server's, and the connection is to go there first.
+  bool handles_here(const http2_stream& next);
+  [[nodiscard]] bool can_leave() const;
+  void leave(std::size_t owner);
+  void arrive(parcel moved, std::unique_ptr<http2_session> session);
 
   std::unique_ptr<http2_session> session_;  // while it is open
   request_turn request_turn_{*this};
-  arrival_tracker handshake_;         // for the first request
-  millis used_ms_ = 0;                // when it last had a stream, on the running clock
-  std::uint64_t lent_end_ = 0;        // on the wire, of what a write thread has
-  std::uint64_t newest_start_ = 0;    // on the wire, of the newest write
-  std::uint64_t lent_writes_ = 0;     // those that came before the loan
-  std::uint64_t offered_writes_ = 0;  // those that wait for nothing but the socket
+  arrival_tracker handshake_;               // for the first request
+  millis used_ms_ = 0;                      // when it last had a stream, on the running clock
+  std::uint64_t lent_end_ = 0;              // on the wire, of what a write thread has
+  std::uint64_t newest_start_ = 0;          // on the wire, of the newest write
+  std::uint64_t lent_writes_ = 0;           // those that came before the loan
+  std::uint64_t offered_writes_ = 0;        // those that wait for nothing but the socket
+  std::optional<std::size_t> leaving_for_;  // until the end of this turn
+  util::timer wait_to_leave_{server_.owner};
+  bool may_wait_to_leave_ = false;  // only before the first request that has an owner
   bool input_waits_ = false;
   bool busy_ = false;
   bool unsettled_ = false;

@@ -65,7 +65,7 @@ struct http2_session::callbacks {
 
   static int on_begin_headers(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* self) {
     if (begins_request(*frame)) {
-      of(self).streams_.emplace_back(of(self).server_, of(self).connection_, frame->hd.stream_id);
+      of(self).streams_.emplace_back(*of(self).server_, *of(self).connection_, frame->hd.stream_id);
       of(self).newest_request_bytes_ = 0;
     }
     return 0;
@@ -124,7 +124,7 @@ struct http2_session::callbacks {
 
   static ssize_t send(nghttp2_session* /*session*/, const std::uint8_t* bytes, std::size_t size,
                       int /*flags*/, void* self) {
-    of(self).output_.hold(text_of(bytes, size));
+    of(self).output_->hold(text_of(bytes, size));
     of(self).room_bytes_ -= std::min(size, of(self).room_bytes_);
     return static_cast<ssize_t>(size);
   }
@@ -138,7 +138,7 @@ struct http2_session::callbacks {
     }
     const std::size_t left = stream->unframed().size();
     if (left == 0 && !stream->sends_last_piece()) {
-      stream->frame(0, of(self).output_);
+      stream->frame(0, *of(self).output_);
       return NGHTTP2_ERR_DEFERRED;
     }
     if (of(self).room_bytes_ <= frame_head_bytes) {
@@ -156,7 +156,7 @@ struct http2_session::callbacks {
   static int send_data(nghttp2_session* session, nghttp2_frame* frame, const std::uint8_t* head,
                        std::size_t size, nghttp2_data_source* /*source*/, void* self) {
     send(session, head, frame_head_bytes, 0, self);
-    of(self).find(frame->hd.stream_id)->frame(size, of(self).output_);
+    of(self).find(frame->hd.stream_id)->frame(size, *of(self).output_);
     of(self).room_bytes_ -= size;
     of(self).body_bytes_ += size;
     return 0;
@@ -165,7 +165,7 @@ struct http2_session::callbacks {
   static int before_frame_sent(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* self) {
     http2_stream* stream = of(self).find(frame->hd.stream_id);
     if (stream != nullptr && frame->hd.type == NGHTTP2_HEADERS) {
-      stream->starts_at(of(self).output_.least_wire_bytes());
+      stream->starts_at(of(self).output_->least_wire_bytes());
     }
     return 0;
   }
@@ -176,7 +176,7 @@ struct http2_session::callbacks {
     }
     of(self).allowance_ += carries_message(*frame) ? frames_earned : 0;
     if (http2_stream* stream = ends_message(*frame) ? of(self).find(frame->hd.stream_id) : nullptr) {
-      stream->frame(0, of(self).output_);
+      stream->frame(0, *of(self).output_);
       if (nghttp2_session_get_stream_remote_close(session, stream->id()) == 0) {  // RFC 9113, 8.1
         of(self).check(nghttp2_submit_rst_stream(session, 0, stream->id(), NGHTTP2_NO_ERROR));
       }
@@ -214,9 +214,9 @@ struct http2_session::callbacks {
 };
 
 http2_session::http2_session(server_context& server, http2_connection& connection, io::stream& output)
-    : server_(server),
-      connection_(connection),
-      output_(output),
+    : server_(&server),
+      connection_(&connection),
+      output_(&output),
       session_(callbacks::new_session(*this), nghttp2_session_del) {
   // Without the old priorities nghttp2 keeps no tree of streams, and the order is this server's to choose.
   constexpr auto settings =
@@ -224,6 +224,15 @@ http2_session::http2_session(server_context& server, http2_connection& connectio
                                              {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, max_head_bytes},
                                              {NGHTTP2_SETTINGS_NO_RFC7540_PRIORITIES, 1}});
   check(nghttp2_submit_settings(session_.get(), 0, settings.data(), settings.size()));
+}
+
+void http2_session::move_to(server_context& server, http2_connection& connection, io::stream& output) {
+  server_ = &server;
+  connection_ = &connection;
+  output_ = &output;
+  for (http2_stream& each : streams_) {
+    each.move_to(server, connection);
+  }
 }
 
 http2_stream* http2_session::find(std::int32_t id) {
@@ -298,7 +307,7 @@ void http2_session::reset(const http2_stream& which) {
 
 void http2_session::announce_goodbye() {
   if (!announced_ms_) {
-    announced_ms_ = server_.owner.running_ms();
+    announced_ms_ = server_->owner.running_ms();
     check(nghttp2_submit_shutdown_notice(session_.get()));
   }
 }

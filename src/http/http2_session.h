@@ -26,6 +26,9 @@ class http2_session {
   http2_session& operator=(const http2_session&) = delete;
   ~http2_session() = default;
 
+  /// No stream may have been handled yet.
+  void move_to(server_context& server, http2_connection& connection, io::stream& output);
+
   /// Oldest first. The owner removes those that have closed.
   [[nodiscard]] std::list<http2_stream>& streams() { return streams_; }
 
@@ -45,6 +48,7 @@ class http2_session {
   void reset(const http2_stream& which);
   /// The first of two GOAWAYs. The client is to send no more requests, but those on their way are handled.
   void announce_goodbye();
+  [[nodiscard]] bool has_announced_goodbye() const { return announced_ms_.has_value(); }
   [[nodiscard]] bool goodbye_is_due(millis running_ms) const;
   /// Tells the client that no request after those received will be handled.
   void say_goodbye();
@@ -64,9 +68,9 @@ class http2_session {
   bool spend(std::int64_t frames);
   void check(std::int64_t result);
 
-  server_context& server_;
-  http2_connection& connection_;
-  io::stream& output_;
+  server_context* server_;
+  http2_connection* connection_;
+  io::stream* output_;
   std::list<http2_stream> streams_;
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_;
   std::int64_t allowance_ = free_frames;

@@ -3,6 +3,7 @@
 #include "http/http2_connection.h"
 #include "http/request_head.h"
 #include "http/response_head.h"
+#include "util/assert.h"
 #include "util/log.h"
 
 namespace touchline::http {
@@ -57,7 +58,18 @@ urgency urgency_of(traffic_class traffic, std::size_t bytes) {
 }  // namespace
 
 http2_stream::http2_stream(server_context& server, http2_connection& connection, std::int32_t id)
-    : server_(server), connection_(connection), id_(id), waiting_since_ms_(server.owner.running_ms()) {}
+    : server_(&server), connection_(&connection), id_(id), waiting_since_ms_(server.owner.running_ms()) {}
+
+void http2_stream::move_to(server_context& server, http2_connection& connection) {
+  TOUCHLINE_ASSERT(!handled());
+  server_ = &server;
+  connection_ = &connection;
+  waiting_since_ms_ = server.owner.running_ms();  // each loop has a running clock of its own
+}
+
+std::string_view http2_stream::target() const {
+  return message_from(head_).target;
+}
 
 void http2_stream::add_field(std::string_view name, std::string_view value) {
   head_bytes_ += name.size() + value.size() + field_overhead_bytes;
@@ -73,7 +85,7 @@ void http2_stream::add_body(std::string_view bytes) {
   if (fault_) {
     return;
   }
-  if (body_.size() + bytes.size() > server_.options.max_body_bytes) {
+  if (body_.size() + bytes.size() > server_->options.max_body_bytes) {
     fault_ = refusal::body_too_large;
   } else {
     body_.append(bytes);
@@ -87,7 +99,7 @@ bool http2_stream::expects_continue() const {
 
 void http2_stream::end_request() {
   whole_ = true;
-  arrival_.bytes_read(server_.owner.now_ms());
+  arrival_.bytes_read(server_->owner.now_ms());
 }
 
 template <class Code>
@@ -104,12 +116,12 @@ void http2_stream::handle(const io::ip_address& peer) {
   const std::string lines = std::exchange(head_, {});
   std::string body = std::exchange(body_, {});
   const http_message head = message_from(lines);
-  exchange& opened = server_.exchanges.take();
+  exchange& opened = server_->exchanges.take();
   exchange_.push_back(opened);
   opened.open(*this, head.method == "HEAD");
   opened.starts_at(io::output_mark::unknown);
-  waiting_since_ms_ = server_.owner.running_ms();
-  if (const auto reason = fault_ ? fault_ : decode(head, server_.options.max_body_bytes, body)) {
+  waiting_since_ms_ = server_->owner.running_ms();
+  if (const auto reason = fault_ ? fault_ : decode(head, server_->options.max_body_bytes, body)) {
     refuse(*reason);
     return;
   }
@@ -117,14 +129,14 @@ void http2_stream::handle(const io::ip_address& peer) {
   if (is_preflight(head)) {
     opened.respond(preflight_response());
   } else {
-    guarded([&] { server_.on_request(request_from(head, body, peer), opened.handle()); });
+    guarded([&] { server_->on_request(request_from(head, body, peer), opened.handle()); });
   }
 }
 
 void http2_stream::refuse(refusal reason) {
   count_refusal(reason);
   if (exchange& own = exchange_.front(); own.unanswered()) {
-    respond_with(reason, server_.options.max_body_bytes, own.handle());
+    respond_with(reason, server_->options.max_body_bytes, own.handle());
   } else if (!own.ended()) {  // it is too late for a status
     reset(own);
   }
@@ -141,7 +153,7 @@ void http2_stream::dismiss() {
 }
 
 void http2_stream::keep(const output& piece) {
-  waiting_since_ms_ = server_.owner.running_ms();
+  waiting_since_ms_ = server_->owner.running_ms();
   unframed_.append(piece.body);
   for (const buffer_chain buffers : {piece.tail, piece.chain}) {
     for (const shared_bytes& buffer : buffers) {
@@ -162,10 +174,10 @@ void http2_stream::send(exchange& from, const response& start) {
   last_piece_ = !start.source;
   rank_ = urgency_of(from.traffic(), unframed_.size());
   head_buffer fields;
-  format_fields(start, {.cors = cors_, .keep_alive = true}, server_.date_line, fields);
-  connection_.session().respond(*this, start.status, {fields.data(), fields.size()}, has_body);
-  connection_.note_response(*this, start);
-  connection_.send(*this, from, fields.size());
+  format_fields(start, {.cors = cors_, .keep_alive = true}, server_->date_line, fields);
+  connection_->session().respond(*this, start.status, {fields.data(), fields.size()}, has_body);
+  connection_->note_response(*this, start);
+  connection_->send(*this, from, fields.size());
 }
 
 void http2_stream::send(exchange& from, const body_piece& piece) {
@@ -174,8 +186,8 @@ void http2_stream::send(exchange& from, const body_piece& piece) {
   }
   keep({.body = piece.body, .chain = piece.chain, .suffix = piece.after});
   last_piece_ = piece.last;
-  connection_.session().resume(*this);
-  connection_.send(*this, from, 0);
+  connection_->session().resume(*this);
+  connection_->send(*this, from, 0);
 }
 
 void http2_stream::starts_at(std::uint64_t wire_bytes) {
@@ -186,8 +198,8 @@ void http2_stream::starts_at(std::uint64_t wire_bytes) {
 
 void http2_stream::frame(std::size_t bytes, io::stream& into) {
   // Those that only wait their turn behind it are read no more slowly than it is.
-  for (http2_stream& each : connection_.session().streams()) {
-    if (&each == this || (!each.unframed_.empty() && connection_.session().has_window(each))) {
+  for (http2_stream& each : connection_->session().streams()) {
+    if (&each == this || (!each.unframed_.empty() && connection_->session().has_window(each))) {
       each.waiting_since_ms_ += time_earned_ms(bytes);
     }
   }
@@ -204,13 +216,13 @@ void http2_stream::frame(std::size_t bytes, io::stream& into) {
 
 void http2_stream::reset(exchange& /*which*/) {
   if (!std::exchange(closed_, true)) {
-    connection_.session().reset(*this);
+    connection_->session().reset(*this);
   }
-  connection_.settle();
+  connection_->settle();
 }
 
 void http2_stream::reset_connection() {
-  connection_.reset();
+  connection_->reset();
 }
 
 void http2_stream::check_delivery() {
@@ -228,7 +240,7 @@ void http2_stream::check_expiry() {
 void http2_stream::sweep(millis now_ms, millis running_ms) {
   waiting_since_ms_ = std::min(waiting_since_ms_, running_ms);  // time that was earned cannot be saved up
   const millis waited_ms = running_ms - waiting_since_ms_;
-  const http_server_options& limits = server_.options;
+  const http_server_options& limits = server_->options;
   if (!handled()) {
     if (!awaits_handler() && waited_ms >= limits.request_timeout_ms + time_earned_ms(body_.size())) {
       fault_ = refusal::slow_request;
@@ -258,36 +270,36 @@ bool http2_stream::settle() {
   if (!cancelled_ && !own.finished()) {
     return false;
   }
-  server_.exchanges.give_back(own);
+  server_->exchanges.give_back(own);
   return true;
 }
 
 const io::stream& http2_stream::stream() const {
-  return connection_.stream();
+  return connection_->stream();
 }
 
 bool http2_stream::lent() const {
-  return connection_.lent();
+  return connection_->lent();
 }
 
 bool http2_stream::client_seen_to_go() const {
-  return closed_ || connection_.client_seen_to_go();
+  return closed_ || connection_->client_seen_to_go();
 }
 
 bool http2_stream::client_gone() {
   if (!closed_) {
-    connection_.read_ahead();
+    connection_->read_ahead();
   }
   return client_seen_to_go() || io::peer_has_closed(stream().fd());
 }
 
 void http2_stream::hold_as_standby() {
-  connection_.hold_as_standby(*this);
+  connection_->hold_as_standby(*this);
 }
 
 void http2_stream::hold_as_long_poll() {
-  if (server_.blocked_connections == 0) {  // those wait for their sockets to wake the loop
-    server_.gatherer.long_poll_held();
+  if (server_->blocked_connections == 0) {  // those wait for their sockets to wake the loop
+    server_->gatherer.long_poll_held();
   }
 }
 

@@ -29,6 +29,7 @@ class http2_stream final : public transport {
 
   // For the session.
 
+  void move_to(server_context& server, http2_connection& connection);
   void add_field(std::string_view name, std::string_view value);
   void add_body(std::string_view bytes);
   [[nodiscard]] bool expects_continue() const;
@@ -48,6 +49,12 @@ class http2_stream final : public transport {
   [[nodiscard]] bool closed() const { return closed_; }
   /// Its request is whole, or has broken a limit.
   [[nodiscard]] bool awaits_handler() const { return !closed_ && !handled() && (whole_ || fault_); }
+  /// Until it is handled.
+  [[nodiscard]] std::string_view target() const;
+  /// Its response is open, or is being followed.
+  [[nodiscard]] bool holds_exchange() const {
+    return handled() && !(closed_ && exchange_.front().finished());
+  }
   [[nodiscard]] bool is_get() const { return is_get_; }
   [[nodiscard]] bool unanswered() const { return !closed_ && (!handled() || exchange_.front().unanswered()); }
   [[nodiscard]] bool wants_to_proceed() const {
@@ -94,8 +101,8 @@ class http2_stream final : public transport {
   void refuse(refusal reason);
   void keep(const output& piece);
 
-  server_context& server_;
-  http2_connection& connection_;
+  server_context* server_;
+  http2_connection* connection_;
   std::int32_t id_;
   std::string head_;            // each field's name and value, each ended by a line feed
   std::size_t head_bytes_ = 0;  // as SETTINGS_MAX_HEADER_LIST_SIZE counts them

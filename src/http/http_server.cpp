@@ -4,7 +4,6 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "http/pinned_buffers.h"
 #include "http/proxied_callers.h"
@@ -44,7 +43,7 @@ struct http_server::state {
       : context{.owner = owner, .options = std::move(options), .on_request = std::move(on_request)},
         tls(tls_for(context.options)),
         // After the clients that it has: or those who give up and dial again would crowd them out too.
-        listener(owner, util::priority::handshakes, context.options.listen,
+        listener(owner, util::priority::handshakes, context.group->join(context.index, context),
                  [this](io::unique_fd socket, bool out_of_files) { admit(std::move(socket), out_of_files); }),
         proxied(owner, context.options.request_timeout_ms, std::bind_front(&state::open, this)),
         sweeper(owner),
@@ -67,9 +66,18 @@ struct http_server::state {
     sweeper.every(sweep_period_ms(context.options), [this] { sweep(); });
   }
 
+  state(const state&) = delete;
+  state& operator=(const state&) = delete;
+  ~state() {
+    context.group->buffered_bytes -= context.buffered_bytes;
+    context.group->pinned_bytes -= context.pinned_bytes;
+    context.group->leave(context.index);
+  }
+
   void admit(io::unique_fd socket, bool out_of_files) {
     ++accepted;
-    if (out_of_files || context.open_connections + proxied.size() >= context.options.max_connections) {
+    if (out_of_files ||
+        context.group->open_connections() + proxied.size() >= context.options.max_connections) {
       if (context.standbys.empty()) {
         reject(socket);
         return;
@@ -86,11 +94,7 @@ struct http_server::state {
   }
 
   void open(io::unique_fd socket, millis connected_after_ms, const io::ip_address& peer) {
-    if (context.unused.empty()) {
-      context.unused.push_back(&connections.emplace_back(context));
-    }
-    context.unused.back()->open(std::move(socket), new_session(), connected_after_ms, peer);
-    context.unused.pop_back();
+    server_connection::unused_of(context).open(std::move(socket), new_session(), connected_after_ms, peer);
   }
 
   io::tls_session new_session() {
@@ -120,31 +124,22 @@ struct http_server::state {
     context.date_line = format_date_line(given_ms.value_or(context.owner.wall_ms()));
   }
 
-  void for_each_connection(const auto& visit) {
-    for (server_connection& connection : connections) {
-      visit(connection);
-    }
-    for (const auto& connection : context.http2_connections) {
-      visit(*connection);
-    }
-  }
-
-  /// Resets the connections that pin most, until the rest fit, and gives what those pin. A buffer becomes
+  /// Resets the connections that pin most, until the rest fit. A buffer becomes
   /// pinned when a cache drops it, long after it was written, so no write could be refused instead.
-  std::size_t limit_pinned_buffers() {
-    pinned_buffers census;
-    for_each_connection([&](accepted_connection& each) {
-      each.for_each_shared([&](const shared_bytes& buffer) { census.add(each, buffer); });
-    });
-    const std::vector<pinned_buffers::holder> holders = census.holders();
+  void limit_pinned_buffers(const pinned_buffers& census) {
+    server_group& group = *context.group;
+    const std::vector<pinned_buffers::holder> holders =
+        census.holders(group.note_pinned(context.index, census.pinned()));
     std::size_t total = 0;
     for (const pinned_buffers::holder& each : holders) {
       total += each.bytes;
     }
+    const std::size_t elsewhere = group.pinned_bytes - context.pinned_bytes;
     // Handlers hold answers back well before the limit, so clients that read nothing keep others waiting.
-    const bool is_short = 2 * total > context.options.max_buffered_bytes;
+    const bool is_short = context.exceeds_memory(2 * total, 2 * (total + elsewhere));
     for (const auto& [connection, bytes] : holders) {
-      const bool over = context.buffered_bytes + total > context.options.max_buffered_bytes;
+      const bool over =
+          context.exceeds_memory(context.buffered_bytes + total, group.buffered_bytes + total + elsewhere);
       if (over || (is_short && connection->unread_ms(context.owner.running_ms()) >=
                                    context.options.write_timeout_ms / 8)) {
         count_refusal(over ? refusal::out_of_buffers : refusal::slow_reader);
@@ -152,7 +147,7 @@ struct http_server::state {
         total -= bytes;
       }
     }
-    return total;
+    group.pinned_bytes += total - std::exchange(context.pinned_bytes, total);
   }
 
   /// One pass over the connections costs less than a timer for each request.
@@ -160,12 +155,20 @@ struct http_server::state {
     update_date();
     const millis now_ms = context.owner.now_ms();
     const millis running_ms = context.owner.running_ms();
-    for_each_connection([&](accepted_connection& each) { each.sweep(now_ms, running_ms); });
-    const std::size_t pinned_bytes = limit_pinned_buffers();
+    for (const auto& each : context.connections) {
+      each->sweep(now_ms, running_ms);
+    }
+    pinned_buffers census;
+    if (context.blocked_connections > 0) {
+      for (const auto& each : context.connections) {
+        each->for_each_shared([&](const shared_bytes& buffer) { census.add(*each, buffer); });
+      }
+    }
+    limit_pinned_buffers(census);
     proxied.sweep();
     const congestion::download_stats drained = context.window.downloads();
-    connections_gauge.Set(static_cast<double>(context.open_connections));
-    buffered_gauge.Set(static_cast<double>(context.buffered_bytes + pinned_bytes));
+    connections_gauge.Set(static_cast<double>(context.group->open_connections()));
+    buffered_gauge.Set(static_cast<double>(context.buffered_bytes + context.pinned_bytes));
     unsent_gauge.Set(static_cast<double>(drained.unacknowledged_bytes));
     window_gauge.Set(context.window.window_bytes());
     drain_gauge.Set(static_cast<double>(drained.median_ms) / 1000);
@@ -183,23 +186,22 @@ struct http_server::state {
   server_context context;
   std::optional<io::tls_server> tls;
   std::optional<io::hello_workers> greeters;
-  std::deque<server_connection> connections;
-  std::optional<write_threads> writers;  // after the connections, so that it stops before they go
+  std::optional<write_threads> writers;  // after the context's connections, so that it stops before they go
   io::listener listener;
   proxied_callers proxied;
   std::uint64_t accepted = 0;
   util::timer sweeper;
   util::timer deferral;
-  prometheus::Gauge& connections_gauge = util::summed_gauge("touchline_http_connections", "Open HTTP connections.");
-  prometheus::Gauge& buffered_gauge = util::summed_gauge("touchline_http_buffered_bytes",
-                                                  "Memory held by unfinished requests and unsent responses.");
-  prometheus::Gauge& unsent_gauge = util::summed_gauge("touchline_http_unsent_bytes",
-                                                "Bytes of responses that clients have not acknowledged yet.");
+  prometheus::Gauge& connections_gauge = util::gauge("touchline_http_connections", "Open HTTP connections.");
+  prometheus::Gauge& buffered_gauge = util::summed_gauge(
+      "touchline_http_buffered_bytes", "Memory held by unfinished requests and unsent responses.");
+  prometheus::Gauge& unsent_gauge = util::summed_gauge(
+      "touchline_http_unsent_bytes", "Bytes of responses that clients have not acknowledged yet.");
   prometheus::Gauge& window_gauge = util::summed_gauge(
       "touchline_http_window_bytes", "Bytes of responses that may be on their way through the link.");
   prometheus::Gauge& drain_gauge =
       util::highest_gauge("touchline_http_drain_seconds",
-                  "The median time from writing a segment until its client has all of it.");
+                          "The median time from writing a segment until its client has all of it.");
 };
 
 http_server::http_server(io::loop& owner, http_server_options options, handler on_request)

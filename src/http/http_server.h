@@ -33,8 +33,12 @@ class body_sink {
   std::function<void()> report_progress = [] {};
 };
 
+class server_group;
+
 struct http_server_options {
   std::string listen;  // host:port
+  /// In place of that, for a server that shares its port with those of other loops. All have the same limits.
+  std::shared_ptr<server_group> group;
   std::size_t max_connections = 19000;
   std::size_t max_body_bytes = std::size_t{16} << 10;  // as sent, and also once decompressed
   /// Unfinished requests and unsent responses of all connections together. Shared buffers do not count.

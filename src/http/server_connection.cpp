@@ -20,18 +20,24 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
   peer_ = peer;
   server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::prompt_reads);
   stream_.open(std::move(socket), std::move(session));
-  ++server_.open_connections;
-  phase_ = phase::idle;
+  place_ = server_group::place(*server_.group);
   forgotten_writes_ = writes_;
+  input_after_ms_ = connected_after_ms;
+  read_promptly_ = true;  // it has waited to be accepted
+  begin_serving();
+}
+
+void server_connection::begin_serving() {
+  phase_ = phase::idle;
   waiting_for_ = wait::first_request;
   waiting_since_ms_ = server_.owner.running_ms();
   arrival_ = {};
-  input_after_ms_ = connected_after_ms;
+  input_is_partial_ = false;
+  moved_here_ = false;
   is_new_ = true;
   is_uploader_ = false;
   last_was_503_ = false;
   first_byte_sent_ = false;
-  read_promptly_ = true;  // it has waited to be accepted
 }
 
 void server_connection::on_ready(std::uint32_t events) {
@@ -188,7 +194,7 @@ void server_connection::close() {
   phase_ = phase::unused;
   discard_input();
   account_for_buffers();
-  --server_.open_connections;
+  place_ = {};
   server_.unused.push_back(this);
 }
 

@@ -35,6 +35,7 @@ class server_connection final : public accepted_connection, public transport {
  public:
   using accepted_connection::accepted_connection;
 
+  static server_connection& unused_of(server_context& server) { return take_unused(server, server.unused); }
   /// The client connected no earlier than `connected_after_ms`.
   void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms,
             const io::ip_address& peer);
@@ -81,6 +82,7 @@ class server_connection final : public accepted_connection, public transport {
   [[nodiscard]] bool has_request() const { return phase_ == phase::receiving || phase_ == phase::held; }
 
   // server_connection.cpp
+  void begin_serving();
   void on_ready(std::uint32_t events) override;
   /// Runs code of the server's user, and turns an exception into a 500.
   void guarded(absl::FunctionRef<void()> user_code);
@@ -107,13 +109,19 @@ class server_connection final : public accepted_connection, public transport {
   void read_requests();
   void hand_over_to_http2(std::string_view input);
   bool read_next(std::string_view& input);
-  void begin_request(const http_message& head, bool whole, bool more_follows);
+  void date_request(const http_message& head, bool whole, bool more_follows);
+  void begin_request(const http_message& head, bool whole);
   void screen_body(const http_message& head);
   void report_refusal(refusal reason, const http_message& head) const;
   void complete_request(const http_message& message);
   [[nodiscard]] std::size_t max_body_bytes_for(const http_message& head) const;
   [[nodiscard]] std::size_t max_input_bytes() const;
   [[nodiscard]] bool can_read() const;
+
+  // handoff.cpp
+  /// True if the connection has gone to the server that owns the request. `unparsed` begins with that.
+  bool leave_for_owner(const http_message& head, std::string_view unparsed);
+  void arrive(parcel moved, arrival_tracker arrival, std::string input);
 
   // server_output.cpp
   [[nodiscard]] bool unwritten(std::uint64_t serial) const override {
@@ -146,6 +154,7 @@ class server_connection final : public accepted_connection, public transport {
   bool is_uploader_ = false;  // the handler has accepted a body from it
   bool last_was_503_ = false;
   bool input_is_partial_ = false;  // input_ holds no whole request
+  bool moved_here_ = false;        // input_ begins with a request that another server has dated
   bool in_on_ready_ = false;
   bool first_byte_sent_ = false;
 };

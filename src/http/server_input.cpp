@@ -22,7 +22,7 @@ refusal refusal_for(read_outcome outcome) {
 void server_connection::read_requests() {
   const std::span<char> buffer = server_.owner.read_buffer();
   std::string_view input;
-  if (can_read()) {
+  if (can_read() && !moved_here_) {
     if (stream_.awaits_client_hello()) {
       arrival_.client_hello_read(stream_.fd());
     }
@@ -57,7 +57,6 @@ void server_connection::read_requests() {
 
 void server_connection::hand_over_to_http2(std::string_view input) {
   phase_ = phase::unused;
-  account_for(0, false);
   server_.unused.push_back(this);
   http2_connection::unused_of(server_).take_over(*this, arrival_, input);
 }
@@ -71,7 +70,7 @@ bool server_connection::read_next(std::string_view& input) {
     return false;
   }
   http_message message;
-  const std::size_t offered = input.size();
+  const std::string_view offered = input;
   read_rules rules{server_.options.max_body_bytes};
   if (server_.body_limit) {
     rules.max_body_bytes_for = [this](const http_message& head) { return max_body_bytes_for(head); };
@@ -85,12 +84,19 @@ bool server_connection::read_next(std::string_view& input) {
   }
   if (phase_ == phase::receiving) {
     arrival_.bytes_read(now_ms());
-  } else if (whole) {
-    begin_request(message, true, !input.empty());
-  } else if (const http_message* head = reader_.unfinished()) {
-    begin_request(*head, false, false);
+  } else if (const http_message* head = whole ? &message : reader_.unfinished()) {
+    // A request brings the last response's acknowledgement, and the socket is in the cache.
+    check_deliveries();
+    if (!std::exchange(moved_here_, false)) {
+      date_request(*head, whole, whole && !input.empty());
+      if (leave_for_owner(*head, offered)) {
+        input = {};
+        return false;
+      }
+    }
+    begin_request(*head, whole);
   }
-  arrival_.input_used(offered - input.size());
+  arrival_.input_used(offered.size() - input.size());
   if (whole) {
     arrival_.input_left_over(input.size(), input_after_ms_);
   }
@@ -104,16 +110,18 @@ bool server_connection::read_next(std::string_view& input) {
   return whole;
 }
 
-void server_connection::begin_request(const http_message& head, bool whole, bool more_follows) {
-  check_deliveries();  // a request brings the last response's acknowledgement, and the socket is in the cache
+void server_connection::date_request(const http_message& head, bool whole, bool more_follows) {
+  arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
+  if (whole && input_seen_ms_ && method_named(head.method) == method::get) {
+    arrival_.request_seen(*input_seen_ms_);
+  }
+}
+
+void server_connection::begin_request(const http_message& head, bool whole) {
   exchanges_.push_back(server_.exchanges.take());
   set_standby(false);
   phase_ = whole ? phase::held : phase::receiving;
-  arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
   is_get_ = method_named(head.method) == method::get;
-  if (is_get_ && whole && input_seen_ms_) {
-    arrival_.request_seen(*input_seen_ms_);
-  }
   coding_ = content_coding::identity;
   style_ = {.cors = allows_any_origin(head),
             .head_only = head.method == "HEAD",

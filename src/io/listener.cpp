@@ -23,17 +23,17 @@ unique_fd copy_of(const unique_fd& fd) {
 
 }  // namespace
 
-listener::listener(loop& owner, util::priority level, const std::string& host_and_port, acceptor on_accept)
+listener::listener(loop& owner, util::priority level, unique_fd listening, acceptor on_accept)
     : watcher(level),
       clock_(owner),
       events_(level == util::priority::peers ? owner.peer_poller() : owner.client_poller()),
-      socket_(listen_on(host_and_port)),
+      socket_(std::move(listening)),
       reserve_(copy_of(socket_)),
       on_accept_(std::move(on_accept)),
       retry_(owner),
       backlog_limit_(owner) {
   if (!events_.add(socket_.get(), EPOLLIN | EPOLLET, *this)) {
-    throw std::system_error(errno, std::generic_category(), "cannot listen on " + host_and_port);
+    throw std::system_error(errno, std::generic_category(), "cannot watch a listening socket");
   }
 }
 

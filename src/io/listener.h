@@ -17,7 +17,9 @@ class listener final : public watcher {
   using acceptor = std::function<void(unique_fd socket, bool out_of_files)>;
 
   /// Accepts in that priority class. Throws if it cannot listen.
-  listener(loop& owner, util::priority level, const std::string& host_and_port, acceptor on_accept);
+  listener(loop& owner, util::priority level, const std::string& host_and_port, acceptor on_accept)
+      : listener(owner, level, listen_on(host_and_port), std::move(on_accept)) {}
+  listener(loop& owner, util::priority level, unique_fd listening, acceptor on_accept);
   ~listener() override;
 
   [[nodiscard]] int fd() const { return socket_.get(); }

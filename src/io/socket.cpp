@@ -56,6 +56,19 @@ bool bind_source(int fd, const std::string& host, sa_family_t family) {
   return bind(fd, source->get(), source->size) == 0;
 }
 
+unique_fd listening_socket(const socket_address& address, bool shares_port, const std::string& name) {
+  unique_fd fd = tcp_socket(address);
+  if (fd) {
+    set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(fd.get(), SOL_SOCKET, SO_REUSEPORT, shares_port ? 1 : 0);
+    set_option(fd.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);  // an IPv4 socket ignores it
+  }
+  if (!fd || bind(fd.get(), address.get(), address.size) != 0 || listen(fd.get(), listen_backlog) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot listen on " + name);
+  }
+  return fd;
+}
+
 }  // namespace
 
 void unique_fd::reset(int fd) {
@@ -117,16 +130,13 @@ unique_fd listen_on(const std::string& host_and_port) {
     throw std::runtime_error("cannot listen on '" + host_and_port +
                              "': give an address of this machine, as host:port");
   }
-  unique_fd fd = tcp_socket(found.front());
-  if (fd) {
-    set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-    set_option(fd.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);  // an IPv4 socket ignores it
-  }
-  if (!fd || bind(fd.get(), found.front().get(), found.front().size) != 0 ||
-      listen(fd.get(), listen_backlog) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot listen on " + host_and_port);
-  }
-  return fd;
+  return listening_socket(found.front(), false, host_and_port);
+}
+
+unique_fd listen_beside(const unique_fd& first) {
+  set_option(first.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  const socket_address address = local_address(first.get());
+  return listening_socket(address, true, "port " + std::to_string(address.port()));
 }
 
 unique_fd start_connect(const socket_address& to, const std::string& source_host) {

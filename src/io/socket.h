@@ -63,6 +63,9 @@ socket_address local_address(int fd);
 
 /// `[::]` takes IPv4 too. Throws if it cannot listen. Accepted sockets inherit TCP_NODELAY.
 unique_fd listen_on(const std::string& host_and_port);
+/// Another socket on the same address. The kernel deals callers out among them. The first was bound alone, so
+/// this cannot join another process's sockets, and no listen_on() can join these.
+unique_fd listen_beside(const unique_fd& first);
 /// Starts to connect, from `source_host` unless that is empty. On failure, errno says why.
 unique_fd start_connect(const socket_address& to, const std::string& source_host);
 

@@ -9,6 +9,7 @@
 
 #include "io/memory_files.h"
 #include "io/stream_tls.h"
+#include "util/assert.h"
 
 namespace touchline::io {
 namespace {
@@ -45,13 +46,28 @@ void stream::open(unique_fd socket, tls_session session) {
   watch();
 }
 
-void stream::take_over(stream& other) {
+stream::detached::detached() = default;
+stream::detached::detached(detached&& other) noexcept = default;
+stream::detached& stream::detached::operator=(detached&& other) noexcept = default;
+stream::detached::~detached() = default;
+
+stream::detached stream::detach() {
+  TOUCHLINE_ASSERT(is_open() && !status_.tls_lent);
+  events_.remove(fd(), owner_);
+  detached connection;
+  connection.socket_ = std::move(socket_);
+  connection.status_ = std::exchange(status_, {});
+  connection.wire_ = std::exchange(wire_, {});
+  connection.tls_ = std::move(tls_);
+  return connection;
+}
+
+void stream::attach(detached connection) {
   close();
-  other.events_.remove(other.fd(), other.owner_);
-  socket_ = std::move(other.socket_);
-  status_ = std::exchange(other.status_, {});
-  wire_ = std::exchange(other.wire_, {});
-  tls_ = std::move(other.tls_);
+  socket_ = std::move(connection.socket_);
+  status_ = connection.status_;
+  wire_ = std::move(connection.wire_);
+  tls_ = std::move(connection.tls_);
   if (tls_) {
     tls_->move_to(*this);
   }

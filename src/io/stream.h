@@ -31,6 +31,8 @@ struct output_mark {
 
 class stream {
  public:
+  class detached;
+
   /// `owner` is told of the socket's events, and must pass them to notice().
   stream(poller& events, watcher& owner);
   stream(const stream&) = delete;
@@ -39,8 +41,10 @@ class stream {
 
   /// The socket may still be connecting. A null `session` means plain TCP. Writes wait for the first event.
   void open(unique_fd socket, tls_session session);
-  /// Takes the connection of another stream, whose handshake is over, and leaves that one closed.
-  void take_over(stream& other);
+  /// Gives up the connection, whose handshake is over, and is then closed.
+  detached detach();
+  /// Events that came in between are reported again.
+  void attach(detached connection);
   /// Drops what is queued.
   void close();
   void notice(std::uint32_t events);
@@ -144,6 +148,24 @@ class stream {
 
   poller& events_;
   watcher& owner_;
+  unique_fd socket_;
+  status status_;
+  write_queue wire_;
+  std::unique_ptr<tls_layer> tls_;
+};
+
+/// A connection between two streams, with its TLS keys and its queues. It may pass to another thread.
+class stream::detached {
+ public:
+  detached(detached&& other) noexcept;
+  detached& operator=(detached&& other) noexcept;
+  ~detached();
+
+ private:
+  friend class stream;
+
+  detached();
+
   unique_fd socket_;
   status status_;
   write_queue wire_;

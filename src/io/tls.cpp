@@ -126,7 +126,7 @@ tls_server::tls_server(std::string certificate_file, std::string key_file, ticke
                        certificate_use use)
     : certificate_file_(std::move(certificate_file)),
       key_file_(std::move(key_file)),
-      ticket_keys_(std::move(secrets)),
+      ticket_keys_(std::make_shared<session_ticket_keys>(std::move(secrets))),
       use_(std::move(use)),
       loaded_(fingerprint()) {
   reloads("loaded");
@@ -163,7 +163,7 @@ tls_context tls_server::load() {
   // No ticket follows the handshake. A client that only uploads, as ffmpeg does, would close with it unread,
   // and its kernel would then reset the connection and discard the end of the upload.
   SSL_CTX_set_num_tickets(context.get(), 0);
-  ticket_keys_.install(context.get());
+  ticket_keys_->install(context.get());
   answer_alpn(context.get());
   // The file has the whole chain. Without this, each handshake searches an empty store for more of it.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
@@ -177,7 +177,7 @@ tls_session tls_server::accept() const {
 
 // Refused files are tried each time, since the time of day or the trusted authorities can mend them.
 void tls_server::reload_if_changed() {
-  ticket_keys_.refresh();
+  ticket_keys_->refresh();
   const std::string now = fingerprint();
   try {
     if (now != loaded_) {

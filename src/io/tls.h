@@ -42,7 +42,7 @@ class tls_server {
 
   std::string certificate_file_;
   std::string key_file_;
-  session_ticket_keys ticket_keys_;
+  std::shared_ptr<session_ticket_keys> ticket_keys_;
   certificate_use use_;
   std::string loaded_;   // the fingerprint of the files in use
   std::string refusal_;  // that of the files last refused, and why

@@ -29,6 +29,16 @@ struct key_name {
   boost::endian::big_int64_t period = 0;
 };
 
+using kept_ticket_keys = std::shared_ptr<const session_ticket_keys>;
+
+int ticket_keys_index() {
+  static const int index = SSL_CTX_get_ex_new_index(0, nullptr, nullptr, nullptr,
+                                                    [](void*, void* keys, CRYPTO_EX_DATA*, int, long, void*) {
+                                                      delete static_cast<kept_ticket_keys*>(keys);
+                                                    });
+  return index;
+}
+
 /// The contract is that of SSL_CTX_set_tlsext_ticket_key_evp_cb: 1 for success, 0 for no such key.
 int choose_ticket_key(SSL* connection, unsigned char* name_bytes, unsigned char* iv, EVP_CIPHER_CTX* cipher,
                       EVP_MAC_CTX* mac, int sealing) {
@@ -37,9 +47,9 @@ int choose_ticket_key(SSL* connection, unsigned char* name_bytes, unsigned char*
   if (sealing != 1) {
     std::memcpy(&name, name_bytes, sizeof name);
   }
-  const auto secret =
-      static_cast<const session_ticket_keys*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)))
-          ->find(sealing == 1 ? std::nullopt : std::optional(name.secret_id));
+  const kept_ticket_keys& known =
+      *static_cast<kept_ticket_keys*>(SSL_CTX_get_ex_data(SSL_get_SSL_CTX(connection), ticket_keys_index()));
+  const auto secret = known->find(sealing == 1 ? std::nullopt : std::optional(name.secret_id));
   if (!secret || name.period > current_period + 1 || name.period < current_period - periods_accepted) {
     return 0;
   }
@@ -93,7 +103,7 @@ std::optional<session_ticket_keys::secret> session_ticket_keys::find(
 }
 
 void session_ticket_keys::install(SSL_CTX* context) {
-  SSL_CTX_set_app_data(context, this);
+  SSL_CTX_set_ex_data(context, ticket_keys_index(), new kept_ticket_keys(shared_from_this()));
   SSL_CTX_set_timeout(context, periods_accepted * rotation_period_s);
   SSL_CTX_set_tlsext_ticket_key_evp_cb(context, choose_ticket_key);
 }

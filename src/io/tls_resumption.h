@@ -21,12 +21,13 @@ using ticket_secrets = std::function<std::vector<std::string>()>;
 /// The keys that seal a server's session tickets. They are derived from a secret and the hour, so servers
 /// that share the secret agree on them, and rotate them, without talking. A wrong clock costs a full
 /// handshake.
-class session_ticket_keys {
+class session_ticket_keys : public std::enable_shared_from_this<session_ticket_keys> {
  public:
   /// Without `secrets`, it draws a random one.
   explicit session_ticket_keys(ticket_secrets secrets);
 
-  /// This object must outlive the context's sessions. They may be used on any thread.
+  /// The context keeps this object alive, since its sessions may move to another thread and outlive their
+  /// server.
   void install(SSL_CTX* context);
   /// Asks for the secrets again.
   void refresh();

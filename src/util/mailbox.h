@@ -25,6 +25,13 @@ class mailbox {
   virtual void post(task work) = 0;
 };
 
+/// The same bytes under a count of references of their own. A loop takes one for each buffer that it is sent, so that
+/// cores do not write one count, and so that use_count() tells what that loop holds (http/pinned_buffers.h).
+inline shared_bytes own_reference(shared_bytes bytes) {
+  const std::string* const same = bytes.get();
+  return same != nullptr ? shared_bytes(std::make_shared<shared_bytes>(std::move(bytes)), same) : nullptr;
+}
+
 /// An object of one loop, as other loops know it. It can be copied to any thread, and gives no way to touch the
 /// object but on the object's own loop. The mailbox must outlive it.
 template <class T>

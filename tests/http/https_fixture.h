@@ -63,6 +63,7 @@ class tls_client {
     SSL_set_alpn_protos(session_.get(), reinterpret_cast<const unsigned char*>(protocols.data()),
                         protocols.size());
   }
+  void keep_to(int version) { SSL_set_max_proto_version(session_.get(), version); }
   void send_hello() { SSL_connect(session_.get()); }
   void finish_handshake() {
     run_until(loop_, [&] { return SSL_connect(session_.get()) == 1; });
