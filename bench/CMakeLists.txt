@@ -7,6 +7,8 @@ touchline_embed(touchline_bench peer_configs bench/h2o.conf bench/nginx.conf ben
 foreach(program touchline_bench touchline_bench_backend touchline_bench_bare touchline_bench_lean)
   target_link_libraries(${program} PRIVATE touchline_all)
 endforeach()
+target_link_libraries(touchline_bench_backend PRIVATE touchline_allocator)
+target_link_libraries(touchline_bench_lean PRIVATE touchline_allocator)
 add_library(touchline_bench_lines MODULE viewer_lines.cpp)
 set_target_properties(touchline_bench_lines PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 add_dependencies(touchline_bench touchline touchline_bench_backend touchline_bench_bare touchline_bench_lean
@@ -21,3 +23,4 @@ target_link_libraries(touchline_fill_ledger PRIVATE touchline_sessions)
 
 add_executable(touchline_bench_viewers cores/viewers.cpp cores/line.cpp cores/http2_line.cpp)
 target_link_libraries(touchline_bench_viewers PRIVATE touchline_http touchline_model)
+add_dependencies(touchline_bench touchline_bench_viewers)

@@ -12,7 +12,6 @@
 
 #include "peer_feed.h"
 #include "segment_folder.h"
-#include "util/memory.h"
 
 namespace touchline::bench {
 namespace {
@@ -106,7 +105,6 @@ int main(int argc, char** argv) try {
   app.add_option("--folder", options.folder,
                  "Where to put each segment's first combination, as a file. Answers then name it");
   CLI11_PARSE(app, argc, argv);
-  touchline::util::keep_freed_memory();
   touchline::io::loop loop;
   const touchline::bench::backend running(loop, options);
   loop.run();

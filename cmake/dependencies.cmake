@@ -25,6 +25,7 @@ pkg_check_modules(openh264 REQUIRED IMPORTED_TARGET openh264)
 pkg_check_modules(drawing REQUIRED IMPORTED_TARGET pangocairo gdk-pixbuf-2.0)
 pkg_check_modules(avcodec REQUIRED IMPORTED_TARGET libavcodec libavutil)
 pkg_check_modules(transcoding REQUIRED IMPORTED_TARGET libavdevice libavformat libavfilter libavcodec libswresample libavutil)
+find_library(mimalloc mimalloc REQUIRED)
 find_library(prometheus_core prometheus-cpp-core REQUIRED)
 find_library(rapidcheck rapidcheck REQUIRED)
 

@@ -113,7 +113,7 @@ endfunction()
 # touchline_program(NAME FOLDER USES...) is the shared main() with the folder's commands.
 function(touchline_program name folder)
   file(GLOB commands CONFIGURE_DEPENDS ${folder}/*.cpp)
-  list(FILTER commands EXCLUDE REGEX "/main\\.cpp$")
+  list(FILTER commands EXCLUDE REGEX "/(allocator|main)\\.cpp$")
   add_executable(${name} ${commands})
   touchline_unity(${name})
   touchline_link(${name} PRIVATE command_line ${ARGN})

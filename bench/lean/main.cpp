@@ -11,7 +11,6 @@
 #include "io/loop.h"
 #include "util/cores.h"
 #include "util/crypto_context.h"
-#include "util/memory.h"
 #include "worker.h"
 
 namespace touchline::bench {
@@ -47,7 +46,6 @@ void run_worker(const worker_options& options, const segment_store& store, int w
 }
 
 void run(const lean_options& options) try {
-  util::keep_freed_memory();
   io::loop loop;
   std::optional<io::tls_server> tls;
   if (!options.certificate.empty()) {

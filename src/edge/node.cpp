@@ -28,7 +28,6 @@
 #include "sessions/edge_sessions.h"
 #include "util/bytes.h"
 #include "util/log.h"
-#include "util/memory.h"
 
 namespace touchline::edge {
 namespace {
@@ -319,7 +318,6 @@ class node final : viewer_link {
 }  // namespace
 
 int run(const cluster::node_context& context) {
-  util::keep_freed_memory();
   const auto running = std::make_unique<node>(context);
   log::info("edge started", {{"listen", context.settings.listen}, {"threads", context.settings.threads}});
   context.loop.run();

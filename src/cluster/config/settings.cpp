@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <algorithm>
 #include <array>
@@ -252,8 +251,6 @@ std::string settings_file::public_host_of(const node_section& node) const {
 node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name,
                                  const std::filesystem::path& data_root) {
   node_settings settings = settings_for(read_settings_file(file), node_name);
-  // The parsed text of a large cluster would otherwise stay resident in every node.
-  static_cast<void>(malloc_trim(0));
   if (!data_root.empty()) {
     settings.data_dir = std::filesystem::absolute(data_root) / node_name;
   }
