@@ -16,6 +16,7 @@ struct offset_bounds {
 
   [[nodiscard]] millis width_ms() const { return max_ms - min_ms; }
   [[nodiscard]] millis middle_ms() const { return min_ms + width_ms() / 2; }
+  bool operator==(const offset_bounds&) const = default;
 };
 
 class clock_estimate {
@@ -27,6 +28,7 @@ class clock_estimate {
   void add(offset_bounds sample, millis now_ms);
   /// Empty before the first sample.
   [[nodiscard]] std::optional<offset_bounds> bounds(millis now_ms) const;
+  bool operator==(const clock_estimate&) const = default;
 
  private:
   std::optional<offset_bounds> best_;

@@ -26,6 +26,15 @@ struct held_step {
 
 class cluster_clock {
  public:
+  /// All that a clock has learnt, by the monotonic clock.
+  struct knowledge {
+    clock_estimate estimate;
+    millis held_offset_ms = 0;
+    millis held_until_ms = std::numeric_limits<millis>::min();
+
+    bool operator==(const knowledge&) const = default;
+  };
+
   explicit cluster_clock(const util::scheduler& local) : local_(local) {}
 
   /// Empty until this node has learnt it. A healthy origin has, and so has an edge with the live feed.
@@ -56,17 +65,21 @@ class cluster_clock {
     return time_ms ? std::optional(local_.wall_ms() - *time_ms) : std::nullopt;
   }
   /// Cluster time minus this node's monotonic clock.
-  [[nodiscard]] std::optional<offset_bounds> offset() const { return estimate_.bounds(local_.now_ms()); }
+  [[nodiscard]] std::optional<offset_bounds> offset() const {
+    return known_.estimate.bounds(local_.now_ms());
+  }
 
   void add_sample(offset_bounds sample);
   void set_offset(millis offset_ms) { add_sample({offset_ms, offset_ms}); }
   void set(millis unix_ms) { set_offset(unix_ms - local_.now_ms()); }
 
+  /// For the clock of another loop of this process.
+  [[nodiscard]] const knowledge& known() const { return known_; }
+  void adopt(const knowledge& known) { known_ = known; }
+
  private:
   const util::scheduler& local_;
-  clock_estimate estimate_;
-  millis held_offset_ms_ = 0;
-  millis held_until_ms_ = std::numeric_limits<millis>::min();  // by the monotonic clock
+  knowledge known_;
 };
 
 }  // namespace touchline::cluster

@@ -4,6 +4,7 @@
 // newest map also shows that it knows of every revoked member.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <utility>
@@ -46,7 +47,11 @@ class map_view {
   /// waits here for them, and the result is false.
   bool adopt(cluster_map newer);
   /// That of the map which waits for pages, or else that of the map.
-  [[nodiscard]] std::uint64_t newest_epoch() const { return (waiting_ ? *waiting_ : map_).epoch(); }
+  [[nodiscard]] std::uint64_t newest_epoch() const {
+    return std::max((waiting_ ? *waiting_ : map_).epoch(), heard_epoch_);
+  }
+  /// For a copy of a view, which is not sent the map that waits.
+  void hear_of_epoch(std::uint64_t epoch) { heard_epoch_ = epoch; }
 
   [[nodiscard]] const revocation_pages& pages() const { return pages_; }
   void add_page(shared_bytes bytes);
@@ -77,6 +82,7 @@ class map_view {
   node_id self_;
   cluster_map map_;
   std::optional<cluster_map> waiting_;  // newer than `map_`
+  std::uint64_t heard_epoch_ = 0;
   revocation_pages pages_;
   std::optional<page_offer> offer_;
   std::optional<feature_set> announced_;

@@ -12,6 +12,7 @@
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/viewer_census.h"
 #include "edge/load/kept_withdrawals.h"
+#include "edge/mirror/mirror.h"
 #include "edge/monitoring/access_log.h"
 #include "edge/routes/backup_routes.h"
 #include "edge/routes/match_lookup.h"
@@ -97,19 +98,22 @@ class node final : viewer_link {
               const feed::match* match = feed_->find(id);
               return match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms;
             })),
-        signer_(context.settings.secrets.session_keys),
+        mirror_source_(context.loop, context.loop, *feed_, context.view, context.time,
+                       context.settings.secrets),
+        mirror_(context.loop, context.loop, mirror_source_),
+        signer_(mirror_.secrets().session_keys),
         access_log_(context.loop, signer_, context.settings.access_log_one_in),
         status_(context.loop, *feed_, context.view, context.settings.secrets, [this] { return figures(); }),
         compositing_threads_(context.loop, context.settings.threads, "composite"),
-        compositor_(context.loop, *feed_, render::thread_executor(compositing_threads_)),
+        compositor_(context.loop, mirror_, render::thread_executor(compositing_threads_)),
         core_({.clock = context.loop,
                .peers = context.peers,
-               .view = context.view,
+               .view = mirror_.view(),
                .gossip = *feed_,
-               .feed = *feed_,
-               .outage = *feed_,
+               .feed = mirror_,
+               .outage = mirror_,
                .sessions = *session_store_,
-               .time = context.time,
+               .time = mirror_.time(),
                .signer = signer_,
                .link = *this,
                .compositor = compositor_,
@@ -122,7 +126,7 @@ class node final : viewer_link {
                .painter = &compositor_.painter(),
                .shared_urls = context.settings.shared_urls,
                .cdn = context.settings.cdn,
-               .cdn_secret = [&secrets = context.settings.secrets] { return secrets.cdn_secret; }}),
+               .cdn_secret = [this] { return mirror_.secrets().cdn_secret; }}),
         withdrawals_(context.loop, context.settings.data_dir / "withdrawals", edge_.renditions),
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions, &playlists_.timelines()),
@@ -144,8 +148,8 @@ class node final : viewer_link {
     core_.segments().decisions().reach_servers_by(
         ads::getter_on(context.loop), std::bind_front(&territory_gate::address_of, &territories_));
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
-    feed_->watch([this, &loop = context.loop, &time = context.time,
-                  started_ms = context.loop.now_ms()](const feed::match& match) {
+    mirror_.watch([this, &loop = context.loop, &time = context.time,
+                   started_ms = context.loop.now_ms()](const feed::match& match) {
       playlists_.match_changed(match);
       if (!match.seals.empty()) {
         const feed::held_seal& newest = *match.seals.back();
@@ -175,7 +179,7 @@ class node final : viewer_link {
       throw std::runtime_error(
           "this host's keys have no cdn_secret; run 'touchline keys', and copy its folder again");
     }
-    shared_route_.emplace(edge_, core_.segments().cache(), core_.segments().spare(), settings.secrets);
+    shared_route_.emplace(edge_, core_.segments().cache(), core_.segments().spare(), mirror_.secrets());
     cdn_probe_.emplace(context.loop, edge_, settings.cdn.url, settings.ca_file);
   }
 
@@ -281,7 +285,7 @@ class node final : viewer_link {
             .healthy = problem().empty(),
             .cluster_ms = edge_.time.now_ms(),
             .current_for_ms = feed_->current_for_ms(),
-            .census = take_census(edge_.viewers, *feed_, edge_.clock.now_ms()),
+            .census = take_census(edge_.viewers, mirror_, edge_.clock.now_ms()),
             .shared = edge_.screens.report(),
             .matches = core_.stats().playback().by_match(edge_)};
   }
@@ -294,6 +298,8 @@ class node final : viewer_link {
   std::unique_ptr<feed::edge_feed> feed_;
   cluster::edge_witness witness_;
   std::unique_ptr<sessions::edge_sessions> session_store_;
+  mirror_source mirror_source_;
+  mirror mirror_;  // all that the viewers' parts see of the feed, the map, the keys and the time
   auth::credentials signer_;
   access_log access_log_;
   admin::edge_status status_;

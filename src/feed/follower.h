@@ -29,7 +29,7 @@ constexpr segment_number page_segments = 32;
 using page_number = std::uint32_t;
 using held_page = std::vector<std::shared_ptr<const held_seal>>;
 
-class archive_reader;
+class archive_access;
 
 /// Its address is stable for the life of the follower.
 struct match {
@@ -105,7 +105,7 @@ class follower {
   }
 
   /// Null where there is no archive to read.
-  [[nodiscard]] virtual archive_reader* archive() { return nullptr; }
+  [[nodiscard]] virtual archive_access* archive() { return nullptr; }
 
   /// The 16 bytes of a seal's key. Nothing if this node lacks the key that it is wrapped under.
   [[nodiscard]] virtual std::optional<std::string> unwrap(const model::content_key& /*key*/) const {

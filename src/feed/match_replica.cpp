@@ -47,8 +47,7 @@ bool match_replica::apply(const wire::match_entry& entry) {
     copy.shown.info.clear_segment_count();
     copy.shown.info.clear_result();
     copy.shown.info.clear_deleted();
-    match_id& newest = by_name_[entry.info().name()];
-    newest = std::max(newest, id);
+    names_.add(entry.info());
     live_.insert(id);
   }
   const bool new_init = entry.at().init_revision() > copy.init_revision;
@@ -89,7 +88,11 @@ bool match_replica::apply(const wire::match_entry& entry) {
   }
   info_version_ += added || new_sponsors || new_end || new_deletion ? 1 : 0;
   skip_to(copy, entry.at().first());
-  return added || new_init || new_sponsors || new_stretch || new_end || new_deletion;
+  const bool news = added || new_init || new_sponsors || new_stretch || new_end || new_deletion;
+  if (news) {
+    touched_.insert(id);
+  }
+  return news;
 }
 
 /// A bill has the rights of its match, whichever of them is heard of first.
@@ -98,11 +101,11 @@ void match_replica::note_replay(const model::match_info& info) {
   std::set<match_id>& bills = replays_[watched];
   if (info.replay_of() != 0) {
     bills.insert(info.id());
-    by_name_[model::newest_bill_alias(watched)] = *bills.rbegin();
   }
   if (const match* original = find(watched); original != nullptr && original->info.choices().has_rights()) {
     for (const match_id bill : bills) {
       *copies_.at(bill).shown.info.mutable_choices()->mutable_rights() = original->info.choices().rights();
+      touched_.insert(bill);
     }
   }
 }
@@ -148,6 +151,7 @@ void match_replica::skip_to(match_copy& copy, segment_number first) {
   auto& seals = copy.shown.seals;
   while (!seals.empty() && seals.front()->sealed.number() < first) {
     seals.pop_front();
+    touched_.insert(copy.shown.info.id());
   }
   copy.next = std::max(copy.next, first);
   copy.early.erase(copy.early.begin(), copy.early.lower_bound(copy.next));
@@ -212,6 +216,7 @@ void match_replica::expire() {
     // The last seal says what tracks a replay has.
     seals = {seals.end() - (model::has_archive(copy.shown.info) && !seals.empty() ? 1 : 0), seals.end()};
     copy.shown.newest_init = nullptr;
+    touched_.insert(id);
     return true;
   });
 }
@@ -246,8 +251,14 @@ std::vector<const match*> match_replica::take_changed() {
   std::vector<const match*> changed;
   for (const match_id id : std::exchange(changed_, {})) {
     changed.push_back(find(id));
+    touched_.insert(id);
   }
   return changed;
+}
+
+std::set<match_id> match_replica::take_touched() {
+  touched_.insert(changed_.begin(), changed_.end());
+  return std::exchange(touched_, {});
 }
 
 wire::position match_replica::position() const {
@@ -312,8 +323,8 @@ const match* match_replica::find(match_id id) const {
 }
 
 const match* match_replica::find(std::string_view name) const {
-  const auto found = by_name_.find(absl::string_view(name.data(), name.size()));
-  const match* named = found == by_name_.end() ? nullptr : find(found->second);
+  const std::optional<match_id> id = names_.find(name);
+  const match* named = id ? find(*id) : nullptr;
   return named == nullptr || named->info.deleted() ? nullptr : named;
 }
 

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <set>
@@ -12,6 +11,7 @@
 #include "feed/blobs/blob_cache.h"
 #include "feed/follower.h"
 #include "feed/match_listing.h"
+#include "feed/match_names.h"
 #include "feed/update_builder.h"
 #include "model/types.h"
 
@@ -32,6 +32,8 @@ class match_replica final : public update_source {
   std::vector<std::string> missing_inits();
   /// The matches that have changed since the last call.
   std::vector<const match*> take_changed();
+  /// Those, and the ones with changes that no watcher needs to hear of.
+  std::set<match_id> take_touched();
 
   /// These three know nothing of the map.
   [[nodiscard]] wire::position position() const;
@@ -43,7 +45,10 @@ class match_replica final : public update_source {
   /// The catalogue or the newest seal of a running or lately ended match names this blob.
   [[nodiscard]] bool is_on_air(const std::string& hash) const;
   /// The match must be known.
-  std::map<page_number, held_page>& recalled(match_id id) { return copies_.at(id).shown.recalled; }
+  std::map<page_number, held_page>& recalled(match_id id) {
+    touched_.insert(id);
+    return copies_.at(id).shown.recalled;
+  }
   /// Rises when a match is created, ended or deleted, or its sponsors change.
   [[nodiscard]] std::uint32_t info_version() const { return info_version_; }
 
@@ -86,9 +91,10 @@ class match_replica final : public update_source {
   const cluster::cluster_clock& time_;
   const blob_cache& blobs_;
   std::map<match_id, match_copy> copies_;
-  absl::flat_hash_map<std::string, match_id> by_name_;
+  match_names names_;
   std::set<match_id> live_;  // running, or ended and within retention
   std::set<match_id> changed_;
+  std::set<match_id> touched_;
   std::map<match_id, std::set<match_id>> replays_;  // with their bills
   match_listing listing_;
   std::uint32_t info_version_ = 0;

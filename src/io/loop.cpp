@@ -321,6 +321,10 @@ void loop::stop() {
 }
 
 void loop::post(task work) {
+  if (state_->running_on.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
+    state_->wakeup_ready.raised =
+        true;  // so what a peer's message brings is known before the next client's turn
+  }
   std::unique_lock lock(state_->posted_mutex);
   state_->posted.push_back(std::move(work));
   if (state_->posted.size() == 1) {

@@ -24,6 +24,7 @@ struct link_keys {
   std::vector<std::string> with_lower_ids;
 
   [[nodiscard]] std::string shared_with(node_id peer) const;
+  bool operator==(const link_keys&) const = default;
 };
 
 /// What a caller offers in the handshake, in the clear, to name the key that it will prove.

@@ -1,6 +1,6 @@
 // The only way from one loop to another. Each object belongs to one loop, and what crosses is either moved or
-// immutable. Loops talk this way even when they share a thread, so a simulation that gives each mailbox a seeded
-// delay replays any order in which real threads could run.
+// immutable. Loops talk this way even when they share a thread, so a simulation that gives each mailbox a
+// seeded delay replays any order in which real threads could run.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -20,20 +20,21 @@ class mailbox {
   virtual ~mailbox() = default;
 
   /// From any thread. The task runs on this mailbox's loop in the class `peers`: never inside this call, and
-  /// after those that the same loop posted earlier. It is also destroyed there. A mailbox has no bound, so the
-  /// sender must have one.
+  /// after those that the same loop posted earlier. It is also destroyed there. A mailbox has no bound, so
+  /// the sender must have one.
   virtual void post(task work) = 0;
 };
 
-/// The same bytes under a count of references of their own. A loop takes one for each buffer that it is sent, so that
-/// cores do not write one count, and so that use_count() tells what that loop holds (http/pinned_buffers.h).
-inline shared_bytes own_reference(shared_bytes bytes) {
-  const std::string* const same = bytes.get();
-  return same != nullptr ? shared_bytes(std::make_shared<shared_bytes>(std::move(bytes)), same) : nullptr;
+/// The same immutable object under a count of references of its own. A loop takes one for each buffer that it
+/// is sent, so that cores do not write one count, and so that use_count() tells what that loop holds
+/// (http/pinned_buffers.h).
+template <class T>
+std::shared_ptr<T> own_reference(const std::shared_ptr<T>& shared) {
+  return shared ? std::shared_ptr<T>(std::make_shared<std::shared_ptr<T>>(shared), shared.get()) : nullptr;
 }
 
-/// An object of one loop, as other loops know it. It can be copied to any thread, and gives no way to touch the
-/// object but on the object's own loop. The mailbox must outlive it.
+/// An object of one loop, as other loops know it. It can be copied to any thread, and gives no way to touch
+/// the object but on the object's own loop. The mailbox must outlive it.
 template <class T>
 class address {
  public:

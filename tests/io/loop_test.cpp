@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "io/poller.h"
 #include "io/processor_time.h"
 #include "support/io_harness.h"
 
@@ -93,6 +94,20 @@ TEST(Loop, RunsHereOnlyForItsOwnThreadWhileItRuns) {
 
   events.post([&] { std::jthread([&] { events.after(0, [] {}); }).join(); });
   EXPECT_DEATH(harness::run_for(events, 100), "runs_here");
+}
+
+TEST(Loop, WhatAPeersInputPostsRunsBeforeAnyClientsWork) {
+  loop events;
+  std::string order;
+  struct peer final : watcher {
+    std::function<void()> on_input;
+    void on_ready(std::uint32_t /*events*/) override { on_input(); }
+  } input;
+  input.on_input = [&] { events.post([&] { order += "posted "; }); };
+  events.after(0, util::priority::reads, [&] { order += "client"; });
+  events.peer_poller().revisit(input);
+  EXPECT_TRUE(run_until(events, [&] { return order.size() == 13; }));
+  EXPECT_EQ(order, "posted client");
 }
 
 TEST(Loop, HandlesASignalOnTheLoop) {

@@ -20,6 +20,7 @@ struct accepted_tokens {
 
   [[nodiscard]] bool accepts(std::string_view token) const;
   [[nodiscard]] bool is_old_value(std::string_view token) const;
+  bool operator==(const accepted_tokens&) const = default;
 };
 
 /// In each list, the value to sign with comes first.
@@ -42,6 +43,7 @@ struct keys {
 
   /// Does to a secret that has been switched what its `finish` does.
   void drop_old_value(std::string_view secret);
+  bool operator==(const keys&) const = default;
 };
 
 }  // namespace touchline::cluster

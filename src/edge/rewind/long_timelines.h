@@ -4,7 +4,8 @@
 
 #include <deque>
 
-#include "feed/archive/archive_reader.h"
+#include "feed/archive/archive_access.h"
+#include "feed/archive/page.h"
 #include "util/lru_cache.h"
 
 namespace touchline::edge {

@@ -6,6 +6,7 @@
 
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
+#include "feed/archive/archive_access.h"
 #include "feed/archive/fetch_queue.h"
 #include "feed/archive/page.h"
 #include "feed/blobs/blob_fetcher.h"
@@ -15,24 +16,17 @@
 
 namespace touchline::feed {
 
-/// Every callback may run before its function returns.
-class archive_reader {
+class archive_reader final : public archive_access {
  public:
-  using callback = std::function<void(archive::outcome)>;
-
   archive_reader(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                  const cluster::gossip& site, match_replica& matches, const blob_cache& live,
                  blob_fetcher& feed);
 
-  /// Puts that segment's page among the match's `recalled` ones, or keeps it there.
-  void recall(const match& of, segment_number number, callback done);
-  /// The same for a page that has one of archive::names_in().
-  void recall_named(const match& of, const std::string& name, callback done);
-  /// Gives a page as archive::pack() made it, without recalling it.
-  void read_page(const match& of, page_number page, archive_link::callback done);
-  /// Gets a blob of that segment, which need not have left the live store.
+  void recall(const match& of, segment_number number, callback done) override;
+  void recall_named(const match& of, const std::string& name, callback done) override;
+  void read_page(const match& of, page_number page, archive_link::callback done) override;
   void read_blob(const match& of, segment_number number, const std::string& hash,
-                 archive_link::callback done);
+                 archive_link::callback done) override;
 
   [[nodiscard]] shared_bytes held(std::string_view hash) const;
   /// Gets a blob that only recalled seals name. Null if it is not one, or the archive does not supply it.

@@ -116,6 +116,9 @@ void feed_subscriber::receive(node_id from, wire::packet& packet) {
   }
   view_.set_unconfirmed(!confirmed_ms());
   notifier_.review_soon();
+  for (const auto& watcher : input_watchers_) {
+    watcher();
+  }
 }
 
 void feed_subscriber::take(node_id from, wire::packet& packet) {

@@ -36,6 +36,14 @@ class feed_subscriber : public edge_feed {
   void fetch_ahead(std::string_view hash, std::function<void(shared_bytes)> done) override;
   void watch(std::function<void(const match&)> on_change) override;
 
+  [[nodiscard]] feed_times times() const override {
+    return {beats_.current_until_ms(), beats_.in_touch_until_ms(), beats_.confirmed_ms()};
+  }
+  std::set<match_id> take_touched() override { return replica_.take_touched(); }
+  void watch_input(std::function<void()> on_input) override {
+    input_watchers_.push_back(std::move(on_input));
+  }
+
   [[nodiscard]] bool cut_off() const override { return beats_.cut_off(); }
   void watch_feed(std::function<void()> on_change) override { notifier_.watch(std::move(on_change)); }
 
@@ -77,6 +85,7 @@ class feed_subscriber : public edge_feed {
                             fetcher_.fetch(hash, std::move(done));
                           }};
   std::vector<std::function<void(const match&)>> watchers_;
+  std::vector<std::function<void()>> input_watchers_;
   std::array<prometheus::Counter*, 3> bases_received_;  // by peer_kind
   prometheus::Counter& corrupt_blobs_ = util::counter(
       "touchline_corrupt_blobs_received_total", "Segments, parts, inits and logos that failed their hash.");
