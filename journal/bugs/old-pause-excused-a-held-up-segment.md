@@ -10,6 +10,6 @@ connection's whole life. Behind a proxy that reuses connections, one viewer's pa
 **Fix.** The counters are noted when a response's oldest piece that can expire is written, and only what they have gained is compared. Asking whether the window is shut at the
 moment of expiry would be free, but a player that reads in bursts has it open now and then, and a reset can stop such a player.
 
-**Cost.** One more system call for each segment.
+**Cost.** One more system call for each segment, which [was later put off](../less-for-each-loop.md#the-system-call) until a segment is late.
 
 **Test.** `expiry.but_a_pause_during_an_earlier_response_excuses_nothing`.
