@@ -34,7 +34,7 @@ class backend {
 
  private:
   struct segment {
-    std::unique_ptr<overlay::compositor> composer;
+    std::shared_ptr<overlay::compositor> composer;
     std::string headers;
     absl::flat_hash_map<combination, shared_bytes> made;
     std::vector<std::pair<combination, http::response_handle>> held;

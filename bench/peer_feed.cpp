@@ -150,10 +150,26 @@ void peer_feed::put_segment(std::uint64_t number, const http::request& request) 
 }
 
 void peer_feed::forward(const http::request& request, std::string_view headers) {
-  for (const std::string& origin : forward_to_) {
-    others_.send(origin, {.verb = "PUT", .target = request.path, .headers = headers, .body = request.body},
-                 [](const http::client_response&) {});
+  constexpr millis repeat_for_ms = 60'000;
+  if (forward_to_.empty()) {
+    return;
   }
+  const auto passed =
+      std::make_shared<const upload>(upload{std::string(request.path), std::string(headers),
+                                            std::string(request.body), loop_.now_ms() + repeat_for_ms});
+  for (const std::string& origin : forward_to_) {
+    send(origin, passed);
+  }
+}
+
+void peer_feed::send(const std::string& origin, const std::shared_ptr<const upload>& passed) {
+  others_.send(origin,
+               {.verb = "PUT", .target = passed->path, .headers = passed->headers, .body = passed->body},
+               [this, &origin, passed](const http::client_response& response) {
+                 if (response.status == 0 && loop_.now_ms() < passed->give_up_ms) {
+                   loop_.after(250, [this, &origin, passed] { send(origin, passed); });
+                 }
+               });
 }
 
 }  // namespace touchline::bench

@@ -26,7 +26,7 @@ struct peer_segment {
   model::seal sealed;
   int part = 0;                 // from 1; 0 is the whole segment, which follows its last part
   millis first_arrived_ms = 0;  // at the process that the publisher calls
-  std::unique_ptr<overlay::compositor> composer;
+  std::shared_ptr<overlay::compositor> composer;
 };
 
 class peer_feed {
@@ -46,7 +46,17 @@ class peer_feed {
   class part_sink;
 
   void put_segment(std::uint64_t number, const http::request& request);
+  struct upload {
+    std::string path;
+    std::string headers;
+    std::string body;
+    millis give_up_ms = 0;
+  };
+
   void forward(const http::request& request, std::string_view headers);
+  /// A host that lacked one segment would hold its viewers' requests for ever, so it is sent until it is
+  /// taken.
+  void send(const std::string& origin, const std::shared_ptr<const upload>& passed);
 
   io::loop& loop_;
   std::vector<std::string> forward_to_;

@@ -27,6 +27,12 @@ class shared_segment {
         composer_(std::move(published.composer)),
         composites_(index_of(last_choice()) + 1) {}
 
+  /// The same segment, with no composite made yet.
+  [[nodiscard]] std::shared_ptr<shared_segment> without_composites() const {
+    return std::make_shared<shared_segment>(peer_segment{.sealed = sealed, .composer = composer_}, match,
+                                            arrived_ms);
+  }
+
   /// Leaves these for threads that run out of work, which take them from the back.
   void offer(std::vector<combination> wanted) {
     const std::lock_guard lock(mutex_);
@@ -93,7 +99,7 @@ class shared_segment {
            choice.sponsor;
   }
 
-  std::unique_ptr<overlay::compositor> composer_;
+  std::shared_ptr<overlay::compositor> composer_;
   std::vector<composite> composites_;
   std::mutex mutex_;
   std::vector<std::vector<combination>> offers_;
@@ -106,8 +112,13 @@ class segment_store {
   void add(const std::shared_ptr<shared_segment>& newest) {
     const std::lock_guard lock(mutex_);
     kept_.emplace(segment_key(newest->sealed.number(), newest->part), newest);
-    while (kept_.begin()->first.first + kept_segments <= newest->sealed.number()) {
-      kept_.erase(kept_.begin());
+    const std::uint64_t number = newest->sealed.number();
+    std::erase_if(kept_, [number](const auto& entry) {
+      return entry.first.first + (entry.first.second == 0 ? kept_segments : warm_segments) <= number;
+    });
+    if (const auto cooled = kept_.find({number - warm_segments, 0});
+        cooled != kept_.end() && newest->part == 0) {
+      cooled->second = cooled->second->without_composites();
     }
   }
 
@@ -117,7 +128,10 @@ class segment_store {
   }
 
  private:
-  static constexpr std::size_t kept_segments = 8;
+  /// As many as an edge keeps, so that a viewer who has stalled can go on. Only the newest keep their
+  /// composites.
+  static constexpr std::size_t kept_segments = 150;
+  static constexpr std::size_t warm_segments = 8;
 
   mutable std::mutex mutex_;
   segments kept_;

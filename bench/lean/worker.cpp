@@ -103,6 +103,12 @@ bool worker::take_request(viewer& who, std::string_view request) {
     reads_promptly_ = true;
     return true;
   }
+  if (target.ends_with("/live.m3u8")) {
+    who.stream.write({std::string_view(playlist_)});
+    who.stream.queue_session_ticket();
+    who.stream.flush();
+    return true;
+  }
   const auto& newest_segment = segments_.rbegin()->second;
   const auto asked = parse_peer_path(target.substr(0, target.find('?')), newest_segment->match);
   if (!asked) {
@@ -153,7 +159,28 @@ void worker::take_segments() {
       write_burst(*segment, waiting.mapped());
     }
   }
+  write_playlist();
   flush_due_ = std::min(flush_due_, clock::now() + flush_after_burst);
+}
+
+/// As long as an edge's. It ends before any segment that has yet to come.
+void worker::write_playlist() {
+  constexpr std::uint64_t listed_segments = 30;
+  const std::uint64_t oldest = segments_.empty() ? 0 : segments_.begin()->first.first;
+  std::uint64_t end = oldest;
+  while (segments_.contains({end, 0})) {
+    ++end;
+  }
+  const std::uint64_t first = end - std::min(end - oldest, listed_segments);
+  std::string text =
+      fmt::format("#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
+  for (std::uint64_t number = first; number < end; ++number) {
+    fmt::format_to(std::back_inserter(text), "#EXTINF:2.000,\n{}.m4s\n", number);
+  }
+  playlist_ = fmt::format(
+      "HTTP/1.1 200 OK\r\nContent-Type: application/vnd.apple.mpegurl\r\nAccess-Control-Allow-Origin: *\r\n"
+      "Cache-Control: no-store\r\nContent-Length: {}\r\n\r\n{}",
+      text.size(), text);
 }
 
 /// The slowest 1% are then those who each cost a composite, so they are many composites from the end.

@@ -1,7 +1,7 @@
 // One thread of the lean server, with its own port and viewers. It holds each request, and when the segment
 // comes it writes a head, a viewer box with a signed receipt, and the shared composite. A viewer who asks for
 // a stream gets each part so, and the receipt last. It checks the receipts that come back, and confirms them
-// after a flush. It prints a burst_figures line for each segment.
+// after a flush. Stock players get a playlist. It prints a burst_figures line for each segment.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -55,6 +55,7 @@ class worker {
   bool take_request(viewer& who, std::string_view request);
   void take_posted_receipts(viewer& who, std::string_view request);
   void take_segments();
+  void write_playlist();
   static std::vector<combination> most_wanted_first(const by_combination& held);
   void write_burst(shared_segment& segment, const by_combination& held);
   void answer(viewer& who, const shared_segment& segment, combination choice, std::string_view choices);
@@ -82,6 +83,7 @@ class worker {
   bool reads_promptly_ = false;
   double period_began_us_ = 0;
   std::array<char, 4096> request_{};
+  std::string playlist_;  // the whole answer
   std::string json_;
   std::string box_;
   std::string head_;

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -19,12 +20,13 @@ from pathlib import Path
 from typing import Any
 from urllib.request import urlopen
 
-import host_usage
+import host_record
+import limit
 import node_metrics
 import servers
 from host_faults import isolate, leads_etcd, sleep_until, take_cpu
 
-AUDIT_TIMEOUT_S = 300
+AUDIT_TIMEOUT_S = 360  # longer than all the coordinator's own limits together
 FAULT_NOTICE_S = 10
 LEADER_CHECK_S = 0.5
 
@@ -36,13 +38,14 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("folder", type=Path)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--host", required=True, help="this host, as the layout names it")
-    parser.add_argument("--out", required=True, help="the path of the report and logs, without a suffix")
+    parser.add_argument("--out", required=True, help="the path of the report and record, without a suffix")
+    parser.add_argument("--logs", help="the same for the logs, if they belong elsewhere")
     parser.add_argument("--scratch", type=Path, help="where the nodes' data goes, until the end")
     parser.add_argument("--port", type=int, default=7900, help="the coordinator's")
     parser.add_argument(
         "--control", type=float, metavar="MBIT_S", help="the lean server, paced so for each edge"
     )
-    parser.add_argument("--metrics", action="store_true", help="record the nodes' metrics once a segment")
+    parser.add_argument("--metrics", action="store_true", help="also record all metrics once a segment")
     parser.add_argument("--hog-at", type=float, help="the second when a real-time process takes hosts' CPU")
     parser.add_argument("--hog-for", type=float, default=60, help="seconds")
     parser.add_argument("--hog-share", type=float, default=0.5, help="of each core")
@@ -93,6 +96,18 @@ def apply_fault(options: argparse.Namespace, nodes: list[dict[str, Any]], fault:
         isolate(lost, nodes, fault["undo_at_ms"] / 1000)
 
 
+def ask_for_faults(coordinator: str) -> list[dict[str, Any]]:
+    deadline_s = time.time() + FAULT_NOTICE_S
+    while True:
+        try:
+            with urlopen(f"{coordinator}/faults", timeout=FAULT_NOTICE_S / 4) as answer:
+                return list(json.load(answer))
+        except OSError:
+            if time.time() > deadline_s:
+                raise
+            time.sleep(0.5)
+
+
 def follow_faults(
     options: argparse.Namespace, scenario: dict[str, Any], coordinator: str, start_s: float
 ) -> None:
@@ -100,8 +115,7 @@ def follow_faults(
     nodes, seen = servers.read_nodes(options.folder), 0
     for at_s in sorted({each["at_s"] for each in scenario["happening"] if each["do"] == "isolate"}):
         sleep_until(start_s + at_s - FAULT_NOTICE_S)
-        with urlopen(f"{coordinator}/faults", timeout=FAULT_NOTICE_S) as answer:
-            faults = json.load(answer)
+        faults = ask_for_faults(coordinator)
         for fault in faults[seen:]:
             if fault["do"] == "isolate":
                 apply_fault(options, nodes, fault)
@@ -115,20 +129,25 @@ def hog(options: argparse.Namespace, start_s: float) -> None:
         take_cpu(options.hog_share, start_s + options.hog_at + options.hog_for)
 
 
-def follow_schedule(options: argparse.Namespace, scenario: dict[str, Any], coordinator: str) -> None:
+def follow_schedule(
+    options: argparse.Namespace, scenario: dict[str, Any], coordinator: str, **noted: object
+) -> None:
+    """A task that fails leaves the host's programs running, so that there is still a report."""
     start_s, duration_s = wait_for_start(coordinator), scenario["duration_s"]
+    scraper = node_metrics.Scraper(options.folder, options.host)
     tasks: list[Callable[[], None]] = [
         partial(follow_faults, options, scenario, coordinator, start_s),
-        partial(host_usage.record, Path(f"{options.out}.usage"), start_s, duration_s),
+        partial(host_record.record, Path(f"{options.out}.record.gz"), scraper, scenario, start_s, **noted),
     ]
     if options.hog_at is not None:
         tasks.append(partial(hog, options, start_s))
     if options.metrics:
         file = Path(f"{options.out}.metrics.gz")
-        tasks.append(partial(node_metrics.record, file, options.folder, options.host, start_s, duration_s))
+        tasks.append(partial(node_metrics.record, file, scraper, start_s, duration_s))
     with ThreadPoolExecutor(len(tasks)) as threads:
         for begun in [threads.submit(task) for task in tasks]:
-            begun.result()
+            if error := begun.exception():
+                traceback.print_exception(error)
     wait_for_end(coordinator)
 
 
@@ -151,16 +170,18 @@ def play(options: argparse.Namespace, for_rehearse: list[str], scratch: Path, st
         commands["workers"] = ["touchline", "rehearse-worker", f"--cluster={cluster}"]
         commands["workers"] += [f"--coordinator={coordinator}", f"--processes={layout['workers']}"]
         commands["workers"] += [f"--host={','.join(played[host])}"]
+    logs = options.logs or options.out
     for name, command in commands.items():
-        stack.enter_context(servers.running(command, Path(f"{options.out}.{name}.log")))
+        stack.enter_context(servers.running(command, Path(f"{logs}.{name}.log")))
     if host != layout["coordinator"]:
         follow_schedule(options, scenario, coordinator)
         return 0
+    costs = limit.costs(scenario["match"])  # while this host has nothing else to do
     servers.wait_until_healthy(cluster)
     rehearse += [f"--listen=0.0.0.0:{options.port}", f"--workers={layout['workers'] * len(played)}"]
     rehearse += [f"--report={options.out}.json"]
     process = stack.enter_context(servers.running(rehearse, Path(f"{options.out}.log")))
-    follow_schedule(options, scenario, coordinator)
+    follow_schedule(options, scenario, coordinator, limit=costs)
     return process.wait(AUDIT_TIMEOUT_S)
 
 

@@ -61,6 +61,9 @@ inline util::tunable<std::size_t> cache_mib(
 inline ratio sharing_mbit_s({"sharing_mbit_s", 1000, "Mbit/s", 1, 1e9,
                              "A composite is rendered on every machine that wants it if sending it at this "
                              "speed would take longer."});
+inline ratio unseen_video_mbit_s(
+    {"unseen_video_mbit_s", 6.2, "Mbit/s", 0, 1000,
+     "What a viewer reserves until its match's first segment, if the catalogue has no max_kbit_s."});
 
 // Peers.
 inline duration peer_timeout_ms({"peer_timeout_ms", on_time_ms / 2.0, "ms", 30, 2000,

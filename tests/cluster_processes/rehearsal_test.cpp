@@ -5,6 +5,8 @@
 #include <fstream>
 #include <map>
 #include <numeric>
+#include <regex>
+#include <set>
 
 #include "build_paths.h"
 #include "ctl/child_process.h"
@@ -121,6 +123,62 @@ TEST(Rehearsal, FailsWhenOneOfItsNodesDiesUnbidden) {
   ASSERT_EQ(run.status(), 1) << run.output();
   EXPECT_EQ(run.report()["violations"]["error"], 1);
   EXPECT_THAT(run.page(), HasSubstr("s1-m1 had died"));
+}
+
+TEST(Rehearsal, NamesEdgesThatCrashAndFindsNoImpressionLost) {
+  running_cluster cluster(5, 1);
+  const scratch_folder folder;
+  program_run run({"rehearse", scenario_with(folder, ""), "--cluster", cluster.dir(), "--density", "0.5"});
+  ASSERT_TRUE(eventually([&] { return run.output().find("viewers  wait") != std::string::npos; }, 120000));
+  cluster.kill("s1-m0");
+  cluster.kill("s3-m0");
+  ASSERT_LE(run.status(), 1) << run.output();
+  const util::json report = run.report();
+  EXPECT_EQ(report["violations"]["impressions"], 0) << run.output();
+  EXPECT_EQ(report["complete"], true) << "every sampled session was read";
+  std::set<std::string> stopped;
+  for (const util::json& each : report["unplanned_stops"]) {
+    if (each["until_s"].is_null()) {
+      stopped.insert(each["node"].get<std::string>());
+    }
+  }
+  EXPECT_THAT(stopped, ::testing::ElementsAre("s1-m0", "s3-m0"));
+  const std::string page = run.page();
+  EXPECT_THAT(page.substr(0, page.find("</header>")), HasSubstr("s3-m0 stopped answering"));
+  EXPECT_THAT(page.substr(page.find("<svg")), HasSubstr("s3-m0 stopped"));
+  EXPECT_GT(report["node_messages"]["total"], 0);
+  EXPECT_GT(report["by_second"]["node_messages"][1], 0);
+}
+
+TEST(Rehearsal, ViewersAreLateWhenHostsPassTooFewPackets) {
+  const scratch_folder folder;
+  const std::filesystem::path scarce = folder.path() / "scarce.toml";
+  util::write_file(
+      scarce, fmt::format("based_on = {:?}\nnetwork = {{ packets_s = 40 }}\n", scenario_with(folder, "")));
+  program_run run(
+      {"rehearse", scarce, "--sites", "1", "--machines", "1", "--density", "2", "--duration", "6"});
+  ASSERT_LE(run.status(), 2);
+  if (run.output().find("cannot be applied here") != std::string::npos) {
+    GTEST_SKIP() << run.output();
+  }
+  EXPECT_LT(run.report()["good_share"], 0.7) << run.output();
+}
+
+TEST(Rehearsal, TakesEveryTunableThatIsListed) {
+  program_run listing({"tunables"});
+  ASSERT_EQ(listing.status(), 0);
+  const std::string table = listing.output();
+  const std::regex row(R"(\| `(\w+)` \| ([0-9.e+]+))");
+  std::string assignments;
+  for (std::sregex_iterator each(table.begin(), table.end(), row); each != std::sregex_iterator(); ++each) {
+    assignments += each->format("$1=$2,");
+  }
+  ASSERT_THAT(assignments, HasSubstr("unseen_video_mbit_s="));
+  const scratch_folder folder;
+  ctl::child_process check({{"env", "TOUCHLINE_TUNABLES=" + assignments, TOUCHLINE_PROGRAM, "rehearse",
+                             "--check", scenario_with(folder, "")},
+                            folder.path() / "output"});
+  EXPECT_EQ(check.wait(), 0) << util::read_file(folder.path() / "output");
 }
 
 TEST(Rehearsal, EndsItsMatchThoughItsTerminalAndTheFirstOriginHaveGone) {

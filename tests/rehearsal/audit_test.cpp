@@ -134,6 +134,15 @@ TEST_F(Audit, CatchesAnAcknowledgementThatIsNeverConfirmed) {
   EXPECT_EQ(verdict(), "impressions 1");
 }
 
+TEST_F(Audit, WithAWorkersRecordsMissingATotalCanOnlyBeTooLow) {
+  read(9000, 25);
+  audit.conclude(false);
+  EXPECT_EQ(broken(results), "none");
+  read(10'000, 9, 500, 1);
+  audit.conclude(false);
+  EXPECT_EQ(broken(results), "impressions 1");
+}
+
 TEST_F(Audit, ComparesASessionsRunsHoweverTheyAreSplit) {
   wire::session_record session;
   wire::run& run = *session.add_runs();

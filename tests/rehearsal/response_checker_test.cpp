@@ -313,6 +313,19 @@ TEST_F(ResponseChecker, CatchesLateVideo) {
   EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 9000; }), "none");
 }
 
+TEST_F(ResponseChecker, SaysWhichLateVideoTheViewersOwnStallsExplain) {
+  checker.take_stall(published_ms(0) - 100, 9000);
+  checker.take_stall(published_ms(0) + 100, 200);
+  checker.take_stall(published_ms(0) + 3400, 1000);
+  checker.take_stall(published_ms(0) + 40'000, 25'000);
+  for (const auto& [wait_ms, at_viewer] :
+       {std::pair(2350, 0), {3400, 1}, {6000, 0}, {45'000, 1}, {60'000, 0}}) {
+    EXPECT_EQ(spoilt([ms = wait_ms](draft& it) { it.received_ms = published_ms(0) + ms; }), "delay 1");
+    EXPECT_EQ(results.total(count::late), 1);
+    EXPECT_EQ(results.total(count::late_at_viewer), at_viewer) << wait_ms;
+  }
+}
+
 TEST_F(ResponseChecker, CatchesSegmentsThatNeverCame) {
   hand_in(valid(0));
   checker.take_departure(who, published_ms(2) + 2400);

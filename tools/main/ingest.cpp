@@ -131,7 +131,7 @@ action declare_ingest(CLI::App& app) {
         return ingest::is_language_tag(tag) ? "" : "use tags such as en or pt-BR";
       });
   app.add_option("--delay-ms", options->delay_ms,
-                 "From the camera to this host (1000 for a live input, else 0)")
+                 "From the camera to this host (a live input is taken to be up to 11 s behind)")
       ->check(CLI::Range(0, 600'000));
   auto* end = app.add_flag_callback(
       "--end", [options] { options->end_match = options->input.needs_marked_end = true; },

@@ -116,7 +116,7 @@ class own_cluster {
       cdn_.emplace(dir_);
     }
     share_network(settings.network, !options.no_distance);
-    limit_links(settings.network.link_mbit_s);
+    limit_links(settings.network.link_mbit_s, settings.network.packets_s);
   }
 
   local::local_cluster& nodes() { return *nodes_; }
@@ -152,7 +152,7 @@ class own_cluster {
     }
   }
 
-  void limit_links(double mbit_s) {
+  void limit_links(double mbit_s, std::uint32_t packets_s) {
     std::vector<std::string> addresses;
     for (const std::string& name : nodes().file().names(ctl::process_role::edge)) {
       addresses.push_back(nodes().file().node(name).host);
@@ -162,6 +162,10 @@ class own_cluster {
                        : "";
         !problem.empty()) {
       throw std::runtime_error("link_mbit_s cannot be applied here: " + problem);
+    }
+    if (const std::string problem = packets_s > 0 ? local::limit_packets(addresses, packets_s) : "";
+        !problem.empty()) {
+      throw std::runtime_error("packets_s cannot be applied here: " + problem);
     }
   }
 
@@ -177,13 +181,14 @@ void prepare_network(const scenario& settings) {
   const auto partitions = [](const happening& each) {
     return each.what == action::isolate || each.what == action::cut;
   };
-  const bool needed = settings.network.link_mbit_s > 0 || settings.network.shared_mbit_s > 0 ||
-                      settings.network.origin_rtt_ms > 0 ||
+  const bool needed = settings.network.link_mbit_s > 0 || settings.network.packets_s > 0 ||
+                      settings.network.shared_mbit_s > 0 || settings.network.origin_rtt_ms > 0 ||
                       std::ranges::any_of(settings.happenings, partitions);
   const std::string problem = needed ? local::enter_private_network() : "";
   if (!problem.empty()) {
     throw std::runtime_error(
-        "isolate, cut, origin_rtt_ms, link_mbit_s and shared_mbit_s cannot be applied here: " + problem);
+        "isolate, cut, origin_rtt_ms, packets_s, link_mbit_s and shared_mbit_s cannot be applied here: " +
+        problem);
   }
 }
 
@@ -195,6 +200,9 @@ std::vector<std::string> conditions_of_running_cluster(const network_settings& n
       "CPU and memory are not counted"};
   if (network.link_mbit_s > 0) {
     conditions.emplace_back("link_mbit_s was not applied: the cluster's links are its own");
+  }
+  if (network.packets_s > 0) {
+    conditions.emplace_back("packets_s was not applied: the cluster's hosts are its own");
   }
   if (network.origin_rtt_ms > 0) {
     conditions.emplace_back("origin_rtt_ms was not applied: the cluster's origins are where they are");

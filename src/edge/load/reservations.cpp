@@ -7,14 +7,10 @@
 #include "media/planned_rate.h"
 #include "model/replay.h"
 #include "model/tracks.h"
-#include "util/tunable.h"
+#include "model/tunables.h"
 
 namespace touchline::edge {
 namespace {
-
-util::tunable<double> unseen_video_mbit_s(
-    {"unseen_video_mbit_s", 6.2, "Mbit/s", 0, 1000,
-     "What a viewer reserves until its match's first segment, if the catalogue has no max_kbit_s."});
 
 /// The newest segment's, or the most that two of those held have reached, however far apart.
 double recurring_bytes(const feed::match& match, track_id id) {
@@ -45,7 +41,7 @@ reservations::plan reservations::plan_of(const feed::match& match) {
   const model::catalogue& choices = match.info.choices();
   const double stated = choices.max_kbit_s() * 1000.0;
   if (match.seals.empty()) {
-    return {.dearest = burst_bytes(stated > 0 ? stated : unseen_video_mbit_s() * 1e6,
+    return {.dearest = burst_bytes(stated > 0 ? stated : tune::unseen_video_mbit_s() * 1e6,
                                    millis{choices.max_segment_s()} * 1000)};
   }
   const model::seal& newest = match.newest_seal();

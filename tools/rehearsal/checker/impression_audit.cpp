@@ -120,20 +120,22 @@ void impression_audit::take_lag(millis at_ms, millis complete_as_of_ms, std::str
   }
 }
 
-void impression_audit::conclude() {
+void impression_audit::conclude(bool has_all_records) {
   const std::vector<std::uint64_t> acknowledged = sums_before(results_.of(count::acknowledged_at));
   const std::vector<std::uint64_t> confirmed = sums_before(results_.of(count::confirmed_at));
-  check_last();
-  check_ads();
-  check_delivered();
+  if (has_all_records) {
+    check_last();
+    check_ads();
+    check_delivered();
+  }
   for (const totals_reading& reading : readings_) {
-    check_bounds(reading, acknowledged, confirmed);
+    check_bounds(reading, acknowledged, confirmed, has_all_records);
   }
 }
 
 void impression_audit::check_bounds(const totals_reading& reading,
                                     const std::vector<std::uint64_t>& acknowledged,
-                                    const std::vector<std::uint64_t>& confirmed) {
+                                    const std::vector<std::uint64_t>& confirmed, bool has_all_records) {
   const auto before = [](const std::vector<std::uint64_t>& sums, std::size_t tick) {
     return sums[std::min(tick, sums.size() - 1)];
   };
@@ -142,7 +144,7 @@ void impression_audit::check_bounds(const totals_reading& reading,
   if (reading.total < min) {
     report_violation(fmt::format("{}, but {} were confirmed before its complete_as_of, {} ms earlier",
                                  describe(reading), min, reading.received_ms - reading.complete_as_of_ms));
-  } else if (reading.total > max) {
+  } else if (has_all_records && reading.total > max) {
     report_violation(fmt::format("{}, but only {} had been acknowledged", describe(reading), max));
   }
 }

@@ -40,9 +40,10 @@ class impression_audit {
   void take(totals_reading reading);
   /// A healthy node could not tell, or did not answer.
   void take_silence(millis at_ms);
-  /// Once every viewer has left and been counted.
-  void conclude();
-  /// `body` is the answer about that session, or empty if there was none.
+  /// Once every viewer has left and been counted. If some workers' last records are missing, viewers may have
+  /// acknowledged more than is known, so a total can only be found too low.
+  void conclude(bool has_all_records = true);
+  /// `body` is a node's answer about that session.
   void check_session(const wire::session_record& acknowledged, std::string_view body);
 
   [[nodiscard]] const totals_reading* latest() const {
@@ -54,7 +55,7 @@ class impression_audit {
  private:
   void take_lag(millis at_ms, millis complete_as_of_ms, std::string_view where);
   void check_bounds(const totals_reading& reading, const std::vector<std::uint64_t>& acknowledged,
-                    const std::vector<std::uint64_t>& confirmed);
+                    const std::vector<std::uint64_t>& confirmed, bool has_all_records);
   void check_last();
   void check_ads();
   void check_delivered();

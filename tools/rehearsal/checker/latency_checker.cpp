@@ -125,10 +125,10 @@ void latency_checker::time_rewound(const response_record& response, outcome got)
   results_.time(response.sought ? timing::rewind_start : timing::rewound,
                 got == outcome::own_overlay ? taken_ms : never);
   if (!in_time) {
-    results_.add(count::late, facts_.second(response.received_ms));
+    const std::string stalled = count_late(from_ms, response.received_ms);
     results_.find(topic::delay, [&] {
-      return fmt::format("{}: it had gone back, and waited {} ms{}", describe(response, names_, facts_),
-                         taken_ms, describe_misses(response, from_ms, names_));
+      return fmt::format("{}: it had gone back, and waited {} ms{}{}", describe(response, names_, facts_),
+                         taken_ms, stalled, describe_misses(response, from_ms, names_));
     });
   }
   who.last_response_ms = response.received_ms;
@@ -150,6 +150,19 @@ void latency_checker::count_not_admitted(const viewer_record& who, segment_numbe
   }
 }
 
+/// It is the viewer's doing if its stalls explain all the excess. One that has fallen far behind also needs
+/// time to catch up, so half of a long wait is enough. A brief stall excuses nothing.
+std::string latency_checker::count_late(millis from_ms, millis until_ms) {
+  results_.add(count::late, facts_.second(until_ms));
+  const millis wait_ms = facts_.judged_ms(from_ms, until_ms);
+  const millis stalled_ms = stalls_.between(from_ms, until_ms);
+  if (stalled_ms < std::max(on_time_ms, std::min(wait_ms - promised_video_ms, wait_ms / 2))) {
+    return "";
+  }
+  results_.add(count::late_at_viewer, facts_.second(until_ms));
+  return fmt::format(", of which the viewer's own process was stalled for {}", stalled_ms);
+}
+
 bool latency_checker::check_delay(const response_record& response, const wire::segment& published) {
   const viewer_record& who = *response.who;
   const millis wanted_ms = std::max(response.wanted_ms, published.published_ms());
@@ -160,10 +173,10 @@ bool latency_checker::check_delay(const response_record& response, const wire::s
   if (!in_time && is_stranded(who, published)) {
     results_.add(count::stranded);
   } else if (!in_time) {
-    results_.add(count::late, facts_.second(response.received_ms));
+    const std::string stalled = count_late(from_ms, response.received_ms);
     results_.find(topic::delay, [&] {
-      return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms{}",
-                         describe(response, names_, facts_), response.received_ms - from_ms,
+      return fmt::format("{}: it took {} ms{}; the viewer had been at {}, and its last request took {} ms{}",
+                         describe(response, names_, facts_), response.received_ms - from_ms, stalled,
                          names_.name(who.node), response.received_ms - response.sent_ms,
                          describe_misses(response, from_ms, names_));
     });
@@ -284,10 +297,10 @@ void latency_checker::time_departure(const response_record& departure) {
       results_.add(count::stranded);
       continue;
     }
-    results_.add(count::late, facts_.second(departure.received_ms));
+    const std::string stalled = count_late(from_ms, departure.received_ms);
     results_.find(topic::delay, [&] {
-      return fmt::format("segment {} had not come after {} ms, session {}, last at {}{}", who.next,
-                         departure.received_ms - from_ms, who.session, names_.name(who.node),
+      return fmt::format("segment {} had not come after {} ms{}, session {}, last at {}{}", who.next,
+                         departure.received_ms - from_ms, stalled, who.session, names_.name(who.node),
                          describe_misses(departure, from_ms, names_));
     });
   }

@@ -9,6 +9,7 @@
 
 #include "model/types.h"
 #include "rehearsal/checker/good_share.h"
+#include "rehearsal/checker/stall_log.h"
 #include "rehearsal/checker/viewer_record.h"
 
 namespace touchline::rehearsal {
@@ -37,6 +38,7 @@ class latency_checker {
     return viewers_;
   }
   void note_join(const viewer_record& who) { ++viewers_[who.node]; }
+  void note_stall(millis until_ms, millis length_ms) { stalls_.add(until_ms, length_ms); }
 
  private:
   void follow_moves(const response_record& response, const wire::segment& published);
@@ -44,6 +46,8 @@ class latency_checker {
   void time_rewound(const response_record& response, outcome got);
   void time_due(const response_record& response, const wire::segment& published, outcome got);
   void count_due(const viewer_record& who, segment_number number, millis wait_ms);
+  /// Returns what to add to the finding, if the viewer's own process was stalled.
+  std::string count_late(millis from_ms, millis until_ms);
   /// Returns whether the promise was kept.
   bool check_delay(const response_record& response, const wire::segment& published);
   /// Counts the segments before `end` that were published after the viewer first asked to join.
@@ -55,6 +59,7 @@ class latency_checker {
   const name_table& names_;
   const match_facts& facts_;
   counters& results_;
+  stall_log stalls_;
   absl::flat_hash_map<std::pair<segment_number, site_id>, millis> arrivals_;
   absl::flat_hash_map<node_index, std::uint32_t> viewers_;
 };

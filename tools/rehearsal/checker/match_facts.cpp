@@ -113,6 +113,12 @@ bool match_facts::any_under_fault(const std::vector<node_index>& nodes, millis f
   return std::ranges::any_of(nodes, [&](node_index node) { return under_fault(node, from_ms, to_ms); });
 }
 
+bool match_facts::unnamed_origin_under_fault(millis from_ms, millis to_ms) const {
+  return std::ranges::any_of(faults_, [&](const auto& entry) {
+    return entry.second.on_unnamed_origin() && overlaps(entry.second, from_ms, to_ms);
+  });
+}
+
 void match_facts::find_outages() {
   constexpr millis recovery_ms = 15'000;
   constexpr millis for_good_ms = std::numeric_limits<millis>::max();

@@ -55,6 +55,8 @@ class match_facts {
   [[nodiscard]] bool under_fault(node_index node, millis from_ms, millis to_ms) const;
   [[nodiscard]] bool any_under_fault(const std::vector<node_index>& nodes, millis from_ms,
                                      millis to_ms) const;
+  /// Whether a fault in the span was for whichever origin led etcd, which only those who applied it know.
+  [[nodiscard]] bool unnamed_origin_under_fault(millis from_ms, millis to_ms) const;
   /// Whether some fault began in the 30 s before this moment.
   [[nodiscard]] bool soon_after_fault(millis at_ms) const;
   /// Whether, at any time in the span, most origins were down or had only just come back. Video may then be

@@ -26,6 +26,7 @@ class response_checker {
   /// `box` do not outlast the call.
   void take(viewer_record& who, const player::delivery& got);
   void take_join(const viewer_record& who) { latency_.note_join(who); }
+  void take_stall(millis until_ms, millis length_ms) { latency_.note_stall(until_ms, length_ms); }
   /// The viewer has acknowledged that segment, which named ads.
   void take_ad_receipt(const viewer_record& who, segment_number number) {
     ad_receipts_.emplace_back(&who, number);

@@ -14,6 +14,8 @@ namespace {
 constexpr millis step_period_ms = 100;
 constexpr millis progress_period_ms = 4000;
 constexpr millis publisher_timeout_ms = 30'000;
+/// A worker that can run stops waiting for its viewers' confirmations well before this.
+constexpr millis leaving_timeout_ms = 60'000;
 
 }  // namespace
 
@@ -122,7 +124,8 @@ class coordinator::state {
       await_last_responses();
     } else if (phase_ == phase::last_responses && waited_ms > promised_video_ms + step_period_ms) {
       dismiss_viewers();
-    } else if (phase_ == phase::leaving && std::ranges::all_of(matches_, &match_run::workers_finished)) {
+    } else if (phase_ == phase::leaving && (waited_ms > leaving_timeout_ms ||
+                                            std::ranges::all_of(matches_, &match_run::workers_finished))) {
       audit();
     } else if (phase_ == phase::ending && matches_ending_ == 0) {
       loop_.stop();
@@ -224,8 +227,9 @@ class coordinator::state {
 
   void audit() {
     enter(phase::auditing);
-    if (workers_.workers_lost() > 0) {
-      fail(fmt::format("{} workers went silent, so their last records are missing", workers_.workers_lost()));
+    const auto has_all_records = [](const match_run& match) { return match.workers.unfinished().empty(); };
+    if (const auto lacking = std::ranges::find_if_not(matches_, has_all_records); lacking != matches_.end()) {
+      fail(lacking->workers.unfinished() + ", so their last records are missing");
     } else if (results_.total(count::answers) == 0 && audience(settings_).slots() > 0) {
       fail(results_.total(count::joins) == 0 ? "no viewer was admitted" : "no viewer got a segment");
     } else if (longest_break_s(settings_) > 0 && !workers_.facts().advertising().has_latest_break()) {
@@ -241,7 +245,12 @@ class coordinator::state {
       if (options_.peer) {
         audited();
       } else {
-        match.totals.conclude([this] { audited(); });
+        match.totals.conclude(has_all_records(match), [this](std::size_t unread) {
+          if (unread > 0) {
+            fail(fmt::format("no node answered about {} of the sampled sessions", unread));
+          }
+          audited();
+        });
       }
     }
   }

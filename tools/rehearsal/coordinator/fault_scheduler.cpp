@@ -163,6 +163,7 @@ void fault_scheduler::broadcast_fault(std::uint32_t index) {
   if (exempts) {
     state.message.mutable_nodes()->Assign(state.hit->nodes.begin(), state.hit->nodes.end());
   }
+  state.message.set_on_unnamed_origin(from_outside(each) && each.target == target_kind::leader_origin);
   state.message.set_from_ms(context_.loop.wall_ms());
   state.message.set_applied_ms(context_.workers.facts().start_ms() + to_ms(each.at_s));
   state.message.set_all_origins(static_cast<std::uint32_t>(context_.names.origins().size()));

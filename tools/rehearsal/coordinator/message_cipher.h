@@ -11,7 +11,7 @@
 
 namespace touchline::rehearsal {
 
-constexpr std::uint32_t wire_version = 5;
+constexpr std::uint32_t wire_version = 6;
 constexpr std::string_view exchange_path = "/rehearsal";
 
 class message_cipher : public util::secret_box {

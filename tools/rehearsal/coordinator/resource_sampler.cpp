@@ -1,5 +1,6 @@
 #include "rehearsal/coordinator/resource_sampler.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
@@ -11,11 +12,12 @@
 
 namespace touchline::rehearsal {
 
-std::optional<double> read_metric(std::string_view text, std::string_view name) {
+std::optional<double> read_metric(std::string_view text, std::string_view name, std::string_view label) {
   std::optional<double> sum;
   for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
     double value = 0;
     if (absl::ConsumePrefix(&line, {name.data(), name.size()}) && line.find_first_of(" {") == 0 &&
+        absl::StrContains(line, {label.data(), label.size()}) &&
         absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) {
       sum = sum.value_or(0) + value;
     }
@@ -38,19 +40,57 @@ void resource_sampler::scrape() {
       context_.operate(
           "GET", node, "/metrics",
           [this, node, asked_ms = context_.loop.wall_ms()](const http::client_response& response) {
-            if (response.status == 0 &&
-                !context_.workers.facts().under_fault(node, asked_ms, context_.loop.wall_ms()) &&
-                silent_.insert(node).second) {
-              context_.note(
-                  fmt::format("{} did not answer, though no happening held it", context_.names.name(node)));
-            }
-            take_metrics(node, response.body);
+            response.status == 0 ? take_silence(node, asked_ms) : take_metrics(node, response.body);
           });
     }
   }
 }
 
+void resource_sampler::take_silence(node_index node, millis asked_ms) {
+  constexpr std::size_t max_named = 20;
+  const match_facts& facts = context_.workers.facts();
+  const auto last = last_stop_.find(node);
+  if (facts.under_fault(node, asked_ms, context_.loop.wall_ms()) ||
+      (!context_.names.site_of(node) &&
+       facts.unnamed_origin_under_fault(asked_ms, context_.loop.wall_ms())) ||
+      (last != last_stop_.end() && !stops_[last->second].until_s)) {
+    return;
+  }
+  if (last == last_stop_.end() && last_stop_.size() < max_named) {
+    context_.note(fmt::format("{} did not answer at {} s, though no happening held it",
+                              context_.names.name(node), facts.second(asked_ms)));
+  }
+  last_stop_[node] = stops_.size();
+  stops_.push_back({.node = node, .at_s = facts.second(asked_ms)});
+}
+
+void resource_sampler::take_messages(node_index node, double sent) {
+  const millis now_ms = context_.loop.wall_ms() - context_.workers.facts().start_ms();
+  const auto [last, is_first] = last_messages_.try_emplace(node);
+  const message_reading before = std::exchange(last->second, {now_ms, sent});
+  if (is_first) {
+    return;
+  }
+  const double grown = sent - (sent < before.sent ? 0 : before.sent);
+  const millis until_ms = std::max(now_ms, before.at_ms + 1);
+  for (millis from_ms = std::max<millis>(before.at_ms, 0); from_ms < until_ms;) {
+    const auto second = static_cast<std::size_t>(from_ms / 1000);
+    const millis to_ms = std::min(until_ms, 1000 * static_cast<millis>(second + 1));
+    node_messages_.resize(std::max(node_messages_.size(), second + 1));
+    node_messages_[second] +=
+        grown * static_cast<double>(to_ms - from_ms) / static_cast<double>(until_ms - before.at_ms);
+    from_ms = to_ms;
+  }
+}
+
 void resource_sampler::take_metrics(node_index node, std::string_view text) {
+  if (const auto last = last_stop_.find(node); last != last_stop_.end() && !stops_[last->second].until_s) {
+    stops_[last->second].until_s = context_.workers.facts().second(context_.loop.wall_ms());
+  }
+  if (const auto sent = read_metric(text, "touchline_mesh_messages_total", R"(direction="sent")");
+      sent && context_.names.site_of(node) && context_.workers.facts().start_ms() != 0) {
+    take_messages(node, *sent);
+  }
   composites_.take(node, read_metric(text, "touchline_composites_total"));
   if (const auto admitted = read_metric(text, "touchline_capacity")) {
     capacities_[node] = static_cast<std::uint32_t>(*admitted);

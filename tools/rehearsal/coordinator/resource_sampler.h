@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
@@ -25,8 +24,15 @@ struct second_sample {
   network_sample network;
 };
 
-/// The sum of a metric's samples in Prometheus text.
-std::optional<double> read_metric(std::string_view text, std::string_view name);
+/// A time for which a node did not answer, though no happening held it.
+struct unplanned_stop {
+  node_index node = 0;
+  std::uint32_t at_s = 0;
+  std::optional<std::uint32_t> until_s;
+};
+
+/// The sum of a metric's samples in Prometheus text, of those whose labels include `label`.
+std::optional<double> read_metric(std::string_view text, std::string_view name, std::string_view label = "");
 
 class resource_sampler {
  public:
@@ -44,6 +50,9 @@ class resource_sampler {
   [[nodiscard]] std::optional<double> composites() const { return composites_.sum; }
   [[nodiscard]] std::optional<double> server_cpu_s() const { return cpu_s_.sum; }
   [[nodiscard]] std::optional<double> server_rss_mib() const { return peak_rss_mib_; }
+  /// Sent by edges, in each second. What a node sent between two readings is spread evenly over that time.
+  [[nodiscard]] const std::vector<double>& node_messages() const { return node_messages_; }
+  [[nodiscard]] const std::vector<unplanned_stop>& stops() const { return stops_; }
 
  private:
   /// The growth of a counter over all nodes, each of which may start again from zero.
@@ -53,7 +62,14 @@ class resource_sampler {
     void take(node_index node, std::optional<double> value);
   };
 
+  struct message_reading {
+    millis at_ms = 0;
+    double sent = 0;
+  };
+
   void take_sample();
+  void take_silence(node_index node, millis asked_ms);
+  void take_messages(node_index node, double sent);
   void read_own_cluster();
   void take_metrics(node_index node, std::string_view text);
 
@@ -65,7 +81,10 @@ class resource_sampler {
   std::map<node_index, std::uint32_t> capacities_;
   std::map<node_index, double> rss_mib_;
   std::optional<double> peak_rss_mib_;
-  std::set<node_index> silent_;  // those that the conditions name
+  std::map<node_index, message_reading> last_messages_;
+  std::vector<double> node_messages_;
+  std::vector<unplanned_stop> stops_;
+  std::map<node_index, std::size_t> last_stop_;
 };
 
 }  // namespace touchline::rehearsal

@@ -8,7 +8,7 @@ namespace {
 constexpr millis reading_period_ms = 330;
 constexpr millis poll_timeout_ms = 32'000;
 constexpr std::size_t sessions_at_once = 128;
-constexpr int attempts_per_session = 4;
+constexpr millis reading_sessions_ms = 30'000;
 
 }  // namespace
 
@@ -23,7 +23,8 @@ void totals_poller::begin() {
   timer_.every(reading_period_ms, [this] { read_totals(); });
 }
 
-void totals_poller::conclude(std::function<void()> done) {
+void totals_poller::conclude(bool has_all_records, std::function<void(std::size_t)> done) {
+  has_all_records_ = has_all_records;
   done_ = std::move(done);
   all_left_ms_ = context_.loop.wall_ms();
 }
@@ -47,7 +48,8 @@ void totals_poller::read_totals() {
   if (done_ && (complete || context_.loop.wall_ms() - all_left_ms_ > poll_timeout_ms)) {
     timer_.stop();
     concluded_ = true;
-    audit_.conclude();
+    audit_.conclude(has_all_records_);
+    sessions_deadline_ms_ = context_.loop.now_ms() + reading_sessions_ms;
     check_sessions();
     return;
   }
@@ -68,25 +70,29 @@ void totals_poller::read_totals() {
 
 void totals_poller::check_sessions() {
   const std::size_t sessions = context_.workers.sessions().size();
-  while (sessions_requested_ < std::min(sessions, audit_.sessions_checked() + sessions_at_once)) {
-    check_session(sessions_requested_++, 1);
+  for (; sessions_requested_ < sessions && sessions_open_ < sessions_at_once &&
+         context_.loop.now_ms() < sessions_deadline_ms_;
+       ++sessions_open_) {
+    check_session(sessions_requested_++);
   }
-  if (audit_.sessions_checked() == sessions) {
-    done_();
+  if (sessions_open_ == 0) {
+    done_(sessions - audit_.sessions_checked());
   }
 }
 
-void totals_poller::check_session(std::size_t index, int attempt) {
-  const wire::session_record& session = context_.workers.sessions()[index];
+/// A node that is down, or cannot reach the replicas, says nothing about the session. Another is asked.
+void totals_poller::check_session(std::size_t index) {
   context_.operate("GET", any_healthy_node(),
-                   fmt::format("/v1/matches/{}/impressions/{}", context_.match, session.session()),
-                   [this, &session, index, attempt](const http::client_response& response) {
-                     if (response.status != 200 && attempt < attempts_per_session) {
-                       context_.loop.after(200,
-                                           [this, index, attempt] { check_session(index, attempt + 1); });
+                   fmt::format("/v1/matches/{}/impressions/{}", context_.match,
+                               context_.workers.sessions()[index].session()),
+                   [this, index](const http::client_response& response) {
+                     if (response.status != 0 && response.status != 503) {
+                       audit_.check_session(context_.workers.sessions()[index], response.body);
+                     } else if (context_.loop.now_ms() < sessions_deadline_ms_) {
+                       context_.loop.after(200, [this, index] { check_session(index); });
                        return;
                      }
-                     audit_.check_session(session, response.body);
+                     --sessions_open_;
                      check_sessions();
                    });
 }

@@ -16,21 +16,25 @@ class totals_poller {
 
   void begin();
   /// Call it once every viewer has left. It waits for totals that are complete as of then, and checks them.
-  void conclude(std::function<void()> done);
+  /// `done` gets the number of sampled sessions about which no node answered in time.
+  void conclude(bool has_all_records, std::function<void(std::size_t unread)> done);
   [[nodiscard]] const impression_audit& audit() const { return audit_; }
 
  private:
   node_index any_healthy_node();
   void read_totals();
   void check_sessions();
-  void check_session(std::size_t index, int attempt);
+  void check_session(std::size_t index);
 
   coordinator_context& context_;
   millis slack_ms_;
   impression_audit audit_;
   rng rng_;
   util::timer timer_;
-  std::function<void()> done_;
+  std::function<void(std::size_t)> done_;
+  millis sessions_deadline_ms_ = 0;
+  std::size_t sessions_open_ = 0;
+  bool has_all_records_ = true;
   millis all_left_ms_ = 0;
   std::size_t sessions_requested_ = 0;
   bool concluded_ = false;

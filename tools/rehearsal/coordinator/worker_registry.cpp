@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace touchline::rehearsal {
 
@@ -91,20 +92,41 @@ std::size_t worker_registry::workers_at(wire::stage stage) const {
       members_, [&](const auto& entry) { return entry.second.latest.stage() == stage; }));
 }
 
+bool worker_registry::is_lost(const member& worker) const {
+  constexpr millis silence_ms = 35'000;
+  return worker.latest.stage() != wire::done && loop_.now_ms() - worker.last_report_ms > silence_ms;
+}
+
 std::size_t worker_registry::workers_lost() const {
-  constexpr millis timeout_ms = 35'000;
-  return static_cast<std::size_t>(std::ranges::count_if(members_, [&](const auto& entry) {
-    return entry.second.latest.stage() != wire::done &&
-           loop_.now_ms() - entry.second.last_report_ms > timeout_ms;
-  }));
+  return static_cast<std::size_t>(
+      std::ranges::count_if(members_, [&](const auto& entry) { return is_lost(entry.second); }));
+}
+
+std::string worker_registry::unfinished() const {
+  constexpr std::size_t max_named = 10;
+  std::set<std::string> named;
+  for (const auto& [id, each] : members_) {
+    if (each.latest.stage() != wire::done && named.size() < max_named) {
+      const millis last_ms = loop_.wall_ms() - (loop_.now_ms() - each.last_report_ms);
+      named.insert(is_lost(each)
+                       ? fmt::format("{} went silent at {} s", each.latest.host(), facts_.second(last_ms))
+                       : each.latest.host() + " was still busy");
+    }
+  }
+  return named.empty() ? ""
+                       : fmt::format("{} of {} workers did not finish ({})",
+                                     expected_ - workers_at(wire::done), expected_, fmt::join(named, "; "));
 }
 
 audience_now worker_registry::audience() const {
   audience_now sum{.by_node = std::vector<std::uint32_t>(names_.file().nodes.size()),
                    .by_site = std::vector<std::uint32_t>(names_.site_count())};
   for (const auto& [id, each] : members_) {
-    sum.viewers += each.latest.viewers();
     sum.cpu_s += each.latest.cpu_s();
+    if (is_lost(each)) {
+      continue;
+    }
+    sum.viewers += each.latest.viewers();
     sum.clock_error_ms = std::max(sum.clock_error_ms, each.latest.clock_error_ms());
     sum.server_clock_error_ms = std::max(sum.server_clock_error_ms, each.latest.server_clock_error_ms());
     for (const auto& [node, viewers] : each.latest.viewers_by_node()) {

@@ -37,6 +37,8 @@ class worker_registry {
   [[nodiscard]] std::size_t workers_at(wire::stage stage) const;
   /// Those that have been silent for too long, and were not done.
   [[nodiscard]] std::size_t workers_lost() const;
+  /// Those that are not done, in words: how many, and the first few hosts. Empty if all are.
+  [[nodiscard]] std::string unfinished() const;
   /// Why the rehearsal cannot go on with these workers, or empty text.
   [[nodiscard]] const std::string& problem() const { return problem_; }
   [[nodiscard]] audience_now audience() const;
@@ -50,6 +52,7 @@ class worker_registry {
     millis last_report_ms = 0;
   };
 
+  [[nodiscard]] bool is_lost(const member& worker) const;
   void merge_report(wire::report& report, wire::reply& reply);
   void assign_viewers();
 

@@ -6,7 +6,6 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr std::size_t changes_per_call = 100;
-constexpr std::size_t departures_per_call = 30;
 constexpr std::uint64_t happening_stream = 1000;
 
 }  // namespace
@@ -131,9 +130,9 @@ void viewer_pool::admit_crowd(const wire::audience_action& order, const happenin
   }
 }
 
-bool viewer_pool::remove_some() {
+bool viewer_pool::remove(std::size_t most) {
   closing_ = true;
-  for (std::size_t gone = 0; gone < departures_per_call && removed_ < slots_.size(); ++removed_) {
+  for (std::size_t gone = 0; gone < most && removed_ < slots_.size(); ++removed_) {
     if (virtual_viewer* occupant = std::exchange(slots_[removed_].occupant, nullptr)) {
       occupant->leave(true);
       ++gone;

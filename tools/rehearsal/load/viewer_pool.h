@@ -19,8 +19,8 @@ class viewer_pool {
   /// Call it often.
   void follow_curve(double at_s);
   void act(const wire::audience_action& order);
-  /// Makes a few more viewers leave. Says whether all have gone.
-  bool remove_some();
+  /// Makes that many more viewers leave. Says whether all have gone.
+  bool remove(std::size_t most);
   /// Some who were displaced, and some of everyone.
   [[nodiscard]] std::vector<wire::session_record> sample_sessions() const;
 

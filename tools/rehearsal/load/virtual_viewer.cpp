@@ -19,6 +19,10 @@ player::player_kind kind_of(behaviour kind, bool released) {
   return released ? player::player_kind::released : player::player_kind::live;
 }
 
+behaviour draw_behaviour(const audience& population, rng own) {
+  return population.draw_behaviour(own);
+}
+
 /// What an answer takes of a link, if it is sent once and in full packets.
 std::uint64_t wire_bytes(const player::segment_parts& body) {
   constexpr std::uint64_t framing_bytes = 700;  // of HTTP, TLS and the boxes
@@ -30,11 +34,6 @@ std::uint64_t wire_bytes(const player::segment_parts& body) {
 }
 
 }  // namespace
-
-behaviour virtual_viewer::draw_behaviour(const viewer_context& shared, rng own) {
-  const behaviour drawn = shared.population.draw_behaviour(own);
-  return shared.peer && uses_playlist(drawn) ? behaviour::live : drawn;
-}
 
 combination virtual_viewer::first_choice(const viewer_context& shared, site_id nearest, const rng& own) {
   rng first_draw = own.fork(first_choices);
@@ -51,7 +50,7 @@ node_index virtual_viewer::likely_machine(const viewer_context& shared, site_id 
 virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own, std::uint64_t seat)
     : context_(shared),
       rng_(own),
-      record_{.nearest_site = nearest, .kind = draw_behaviour(shared, own)},
+      record_{.nearest_site = nearest, .kind = draw_behaviour(shared.population, own)},
       line_(shared.line_for ? shared.line_for(nearest, seat) : nullptr),
       viewer_(line_ ? line_->group : shared.group_near(nearest), *this,
               kind_of(record_.kind, shared.released_player)),
@@ -72,7 +71,8 @@ millis virtual_viewer::arrive() {
   }
   if (context_.peer) {
     const segment_number published = context_.facts.segment_count();
-    viewer_.attach({join_origin(0) + peer_path(choice)}, published - std::min<segment_number>(published, 1));
+    const segment_number behind = uses_playlist(record_.kind) ? player::stock_lag_segments : 1;
+    viewer_.attach({join_origin(0) + peer_path(choice)}, published - std::min(published, behind));
   } else {
     const std::string member = fmt::format("viewer-{:x}", rng_.fork(member_id).below(~std::uint64_t{0}));
     viewer_.join(ctl::mint_member_token(context_.names.file().member_secret, member),

@@ -114,7 +114,6 @@ class virtual_viewer final : private player::viewer_observer {
   }
 
   static combination first_choice(const viewer_context& shared, site_id nearest, const rng& own);
-  static behaviour draw_behaviour(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);
   void plan_stall(std::uint32_t nth);
   void choose_rendition(rng from);

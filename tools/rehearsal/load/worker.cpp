@@ -1,6 +1,7 @@
 #include "rehearsal/load/worker.h"
 
 #include <fmt/format.h>
+#include <sys/utsname.h>
 
 #include "rehearsal/coordinator/message_cipher.h"
 #include "rehearsal/load/worker_run.h"
@@ -11,6 +12,12 @@ namespace {
 constexpr millis report_period_ms = 250;
 constexpr millis first_contact_timeout_ms = 600'000;
 constexpr millis timeout_ms = 30'000;
+
+std::string host_name() {
+  utsname system{};
+  uname(&system);
+  return static_cast<const char*>(system.nodename);
+}
 
 /// The coordinator shows only a few of all the workers' findings, which is too little to trace a fault by.
 void print_violations(const wire::counters_delta& found) {
@@ -44,6 +51,7 @@ class worker::match_worker {
     wire::report next;
     next.set_version(wire_version);
     next.set_worker(id_);
+    next.set_host(host_);
     next.set_match_index(match_index_);
     next.set_serial(++serial_);
     next.set_updates_seen(updates_seen_);
@@ -114,6 +122,7 @@ class worker::match_worker {
   clock_offset coordinator_clock_;
   std::unique_ptr<worker_run> run_;
   std::string unanswered_;
+  std::string host_ = host_name();
   std::uint64_t id_ = util::random_u64();
   std::uint64_t serial_ = 0;
   std::uint32_t updates_seen_ = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr millis tick_period_ms = 10;
 constexpr millis burst_ms = 600;  // answers are left unchecked for this long
 constexpr millis settle_timeout_ms = 40'000;
+constexpr std::size_t departures_per_ms = 3;
 
 scenario scenario_of(const wire::plan& plan) {
   return resized(parse_scenario(plan.scenario_text(), "the coordinator's scenario"),
@@ -98,8 +99,13 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
 void worker_run::tick() {
   const millis lag_ms = loop_.now_ms() - std::exchange(ticked_ms_, loop_.now_ms()) - tick_period_ms;
   const millis now_ms = time_.now_ms();
+  if (lag_ms > 2 * tick_period_ms) {
+    checker_.take_stall(now_ms, lag_ms);
+  }
   if (finish_ms_ != 0) {
-    removed_ = pool_.remove_some();
+    // By the clock, so that a loop that is behind takes no longer over it.
+    removed_ = pool_.remove(static_cast<std::size_t>(tick_period_ms + std::max<millis>(lag_ms, 0)) *
+                            departures_per_ms);
   } else if (facts_.start_ms() != 0 && now_ms >= facts_.start_ms()) {
     results_.time(timing::loop_lag, lag_ms,
                   first_timed_segment(settings_) + facts_.steps(now_ms + lead_in_ms, segment_period_ms));

@@ -70,6 +70,7 @@ enum class count : std::uint8_t {
   answer_bytes,          // by second: as on the wire
   on_time_answers,       // by second: due segments that came within 300 ms
   late,                  // by second: segments that came after their promised time, or were given up for
+  late_at_viewer,        // by second: those of them whose viewer's own process was stalled
   lowered_by_edges,      // answers
   filled_in_by_origins,  // answers
   decoded_whole,         // answers, where others of those decoded had only their key frame

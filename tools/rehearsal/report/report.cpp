@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "rehearsal/checker/good_share.h"
@@ -85,6 +86,25 @@ json capacity(const report_inputs& from) {
   return {{"machine", largest_machine}, {"site", largest_site}};
 }
 
+std::vector<std::uint64_t> node_messages(const report_inputs& from) {
+  std::vector<std::uint64_t> sent(from.sampled.samples().size());
+  for (std::size_t second = 0; second < std::min(sent.size(), from.sampled.node_messages().size());
+       ++second) {
+    sent[second] = std::llround(from.sampled.node_messages()[second]);
+  }
+  return sent;
+}
+
+json unplanned_stops(const report_inputs& from) {
+  json all = json::array();
+  for (const unplanned_stop& each : from.sampled.stops()) {
+    all.push_back({{"node", from.context.names.name(each.node)},
+                   {"at_s", each.at_s},
+                   {"until_s", or_null(each.until_s)}});
+  }
+  return all;
+}
+
 json by_second(const report_inputs& from) {
   const std::vector<second_sample>& samples = from.sampled.samples();
   const counters& results = from.context.results;
@@ -107,6 +127,8 @@ json by_second(const report_inputs& from) {
       {"answers", counted(count::answers)},
       {"on_time", counted(count::on_time_answers)},
       {"late", counted(count::late)},
+      {"late_at_viewer", counted(count::late_at_viewer)},
+      {"node_messages", node_messages(from)},
       {"connections", counted(count::connections)},
       {"plain", counted(count::plain)},
       {"joins", counted(count::joins)},
@@ -325,6 +347,7 @@ json make_report(const report_inputs& from) {
   const std::uint64_t due = results.total(count::due);
   const auto servings = static_cast<double>(
       sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().servings(); }));
+  const std::vector<std::uint64_t> messages = node_messages(from);
   const std::optional<double> composites = from.sampled.composites();
   return {
       {"format", 1},
@@ -351,6 +374,7 @@ json make_report(const report_inputs& from) {
       {"on_time_share", share(results.total(count::on_time), due)},
       {"plain_share", share(results.total(count::plain), results.total(count::answers))},
       {"late", results.total(count::late)},
+      {"late_at_viewer", results.total(count::late_at_viewer)},
       {"last_late_s", last_late_s(results)},
       {"joins_refused", results.total(count::joins_refused)},
       {"joins_refused_with_room", joins_refused_with_room(from)},
@@ -370,6 +394,7 @@ json make_report(const report_inputs& from) {
       {"segments_closed_short", results.total(count::closed_short)},
       {"ladder", ladder(from)},
       {"connections", results.total(count::connections)},
+      {"node_messages", {{"total", std::reduce(messages.begin(), messages.end())}}},
       {"hedges", results.total(count::hedges)},
       {"false_alarms", results.total(count::false_alarms)},
       {"shared_queue", from.context.network == nullptr
@@ -389,6 +414,7 @@ json make_report(const report_inputs& from) {
       {"generator", generator(from)},
       {"conditions", from.context.conditions},
       {"happenings", happenings(from)},
+      {"unplanned_stops", unplanned_stops(from)},
       {"findings", findings(results)},
       {"by_second", by_second(from)},
       {"by_segment", by_segment(from)},

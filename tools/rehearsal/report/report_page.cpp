@@ -1,6 +1,8 @@
 // The report as one page: the verdict, the main figures, plots over time, and then everything in words.
 #include <fmt/format.h>
 
+#include <map>
+
 #include "charts/plot.h"
 #include "embedded/report_style.h"
 #include "rehearsal/checker/latency_checker.h"
@@ -74,8 +76,8 @@ std::vector<plot> plots(const json& report) {
       std::move(sites),
       {"Segments and joins a second",
        {per_second("segments", seconds["answers"]), per_second("plain", seconds["plain"]),
-        per_second("late", seconds["late"]), per_second("joins", seconds["joins"]),
-        per_second("joins refused", seconds["joins_refused"])}},
+        per_second("late", seconds["late"]), per_second("late at the viewer", seconds["late_at_viewer"]),
+        per_second("joins", seconds["joins"]), per_second("joins refused", seconds["joins_refused"])}},
       {"Viewers at the fullest machine",
        {each_second("viewers", seconds["fullest_machine"])},
        capacity["machine"].get<double>(),
@@ -84,6 +86,8 @@ std::vector<plot> plots(const json& report) {
        {each_second("moves", seconds["moves"]),
         each_second("failed or redirected", seconds["failed_requests"]),
         each_second("hedges", seconds["hedges"])}},
+      {"Messages from edges to other nodes, and viewers' dials, a second",
+       {per_second("messages", seconds["node_messages"]), per_second("dials", seconds["connections"])}},
       {"Age of the impression totals, s", {each_second("age", seconds["totals_lag_ms"], 1e-3)}, 5, "goal"},
       {"Time to publish a segment, ms", {each_segment("until confirmed", segments, "publish_ms")}},
       {"Cores in use",
@@ -97,8 +101,39 @@ std::vector<plot> plots(const json& report) {
   return all;
 }
 
-std::vector<plot_band> bands(const json& report) {
+/// Nodes that stopped and came back at the same times, by the first of them.
+std::vector<plot_band> stops(const json& report) {
+  constexpr std::size_t max_stops = 10;
+  constexpr std::size_t max_names = 5;
+  std::map<std::pair<double, double>, std::vector<std::string>> nodes;
+  for (const json& each : report["unplanned_stops"]) {
+    const json& until_s = each["until_s"].is_null() ? report["played_s"] : each["until_s"];
+    const auto at_s = each["at_s"].get<double>();
+    nodes[{at_s, std::max(at_s, until_s.get<double>())}].push_back(each["node"].get<std::string>());
+  }
   std::vector<plot_band> all;
+  for (auto group = nodes.begin(); group != nodes.end() && all.size() < max_stops; ++group) {
+    auto& [span, names] = *group;
+    std::ranges::sort(names);
+    const std::string more =
+        names.size() > max_names ? fmt::format(" and {} more", names.size() - max_names) : "";
+    names.resize(std::min(names.size(), max_names));
+    all.push_back({fmt::format("{}{} stopped", fmt::join(names, ", "), more), span.first, span.second});
+  }
+  return all;
+}
+
+std::string stops_in_words(const json& report) {
+  std::string items;
+  for (const plot_band& each : stops(report)) {
+    items += fmt::format("<li>{:g} s to {:g} s: {} answering, which the scenario did not plan.</li>",
+                         each.from_s, each.to_s, escape_html(each.label));
+  }
+  return items.empty() ? "" : fmt::format(R"(<ul id="stops" class="bad">{}</ul>)", items);
+}
+
+std::vector<plot_band> bands(const json& report) {
+  std::vector<plot_band> all = stops(report);
   for (const json& each : report["happenings"]) {
     const auto at_s = each["at_s"].get<double>();
     all.push_back({each["do"].get<std::string>(), at_s,
@@ -216,8 +251,8 @@ std::string report_page(const json& report) {
       fmt::arg("length", played_s < duration_s ? fmt::format("{:g} s of {:g} s", played_s, duration_s)
                                                : fmt::format("{:g} s", duration_s)),
       fmt::arg("seed", util::dump(settings["seed"])),
-      fmt::arg("broken", broken_promises(report["violations"])), fmt::arg("tiles", tiles(report)),
-      fmt::arg("figures", figures),
+      fmt::arg("broken", broken_promises(report["violations"]) + stops_in_words(report)),
+      fmt::arg("tiles", tiles(report)), fmt::arg("figures", figures),
       fmt::arg("happenings", list("Happenings", report["happenings"], happening_in_words)),
       fmt::arg("findings", list("The first findings of each kind", report["findings"], finding_in_words)),
       fmt::arg("summary", escape_html(report_summary(report))));

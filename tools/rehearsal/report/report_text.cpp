@@ -8,9 +8,13 @@
 namespace touchline::rehearsal {
 namespace {
 
-constexpr std::array<std::string_view, 13> left_out = {
-    "failure",  "format",    "match",      "start_ms",   "scenario", "conditions",         "happenings",
-    "findings", "by_second", "by_segment", "violations", "complete", "worst_window_p99_ms"};
+constexpr std::array<std::string_view, 14> left_out = {"unplanned_stops", "failure",
+                                                       "format",          "match",
+                                                       "start_ms",        "scenario",
+                                                       "conditions",      "happenings",
+                                                       "findings",        "by_second",
+                                                       "by_segment",      "violations",
+                                                       "complete",        "worst_window_p99_ms"};
 
 std::string in_words(const util::json& value) {
   if (value.is_number_float()) {
@@ -71,6 +75,7 @@ util::json scenario_json(const scenario& settings) {
             {"rtt_ms", {network.min_rtt_ms, network.max_rtt_ms}},
             {"viewer_rtt_ms", network.viewer_rtt_ms},
             {"link_mbit_s", network.link_mbit_s},
+            {"packets_s", network.packets_s},
             {"shared_mbit_s", network.shared_mbit_s},
             {"shared_queue_ms", network.shared_queue_ms},
             {"shared_by_nodes", network.shared_by_nodes},

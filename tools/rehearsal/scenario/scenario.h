@@ -22,6 +22,7 @@ struct network_settings {
   double max_rtt_ms = 80;
   double viewer_rtt_ms = 0;         // to the nearest site
   std::uint32_t origin_rtt_ms = 0;  // if set, each origin is a region, that far from the others
+  std::uint32_t packets_s = 0;      // what one edge's host passes; 0 for no limit
   double link_mbit_s = 0;           // what one edge can send; 0 for no limit
   double shared_mbit_s = 0;         // one queue on the way from all edges to viewers; 0 for none
   double shared_queue_ms = 100;

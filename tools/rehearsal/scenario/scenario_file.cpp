@@ -131,7 +131,7 @@ class section {
 void read_network(const toml::node& node, network_settings& network) {
   const section table(node, "[network]",
                       {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms",
-                       "link_mbit_s", "shared_mbit_s", "shared_queue_ms", "shared_by_nodes",
+                       "link_mbit_s", "packets_s", "shared_mbit_s", "shared_queue_ms", "shared_by_nodes",
                        "other_downloads", "cdn", "links_stated", "viewer_mbit_s", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
@@ -154,6 +154,10 @@ void read_network(const toml::node& node, network_settings& network) {
   table.range("viewer_mbit_s", network.min_viewer_mbit_s, network.max_viewer_mbit_s, min_mbit_s, max_mbit_s);
   if (network.max_viewer_mbit_s > 0 && network.shared_mbit_s == 0) {
     network.shared_mbit_s = max_mbit_s;  // the lines begin at the shared queue, which then never fills
+  }
+  table.optional("packets_s", network.packets_s, 0, 1'000'000);
+  if (network.packets_s > 0 && (network.link_mbit_s > 0 || network.shared_mbit_s > 0)) {
+    refuse(node.source(), "`packets_s` cannot be combined with a limit in Mbit/s; leave one of them out");
   }
   table.flag("https", network.https);
   if (table.find("cdn") != nullptr) {

@@ -4,6 +4,10 @@ import hashlib
 import socket
 import time
 from contextlib import ExitStack
+from statistics import mean
+from typing import Any
+
+from phases import PERIOD_S
 
 TCP_CONGESTION = 13
 TRIES = 5
@@ -43,3 +47,10 @@ def composite_s(size: int, rounds: int) -> float:
             hashlib.pbkdf2_hmac("sha256", base, b"overlay", rounds)
         times.append((time.thread_time() - began) / count)
     return min(times)
+
+
+def costs(match: dict[str, Any]) -> dict[str, float]:
+    """For a scenario's `match`. A ladder's viewers are taken to be spread evenly over its rungs."""
+    rungs = [int(rung.split(":")[1]) * 1000 // 8 * PERIOD_S for rung in match["ladder"]]
+    size = int(mean(rungs or match["segment_bytes"]))
+    return {"send_s": send_s(size), "composite_s": 0 if match["pixels"] else composite_s(size, match["cost"])}
