@@ -14,6 +14,7 @@ Replicas have no catalogue, so the receipt describes the *play*: the creative, i
 One function turns runs into what they count for, under the counters that 0.7.0 used for events. Totals, stretches, exports and the bill all go through it, so none of their formats changed.
 
 - **Earlier data.** A receipt of 0.7.0 names its event, and counts as it did. If a segment has both kinds, the ledger keeps the lower version, and a play's is above all others. So nothing that was counted is replaced by something that may not be.
+  On real processes, a ledger that 0.7.0 wrote gave the same totals, deliveries and export, and its unposted receipts still counted.
 - **`delivered`** is what receipts and deliveries together count for, less what receipts alone do. To bill deliveries, count the union.
 - **A segment that two ads share** has the earlier ad's receipt. The later ad needs it too, so the test for a hole ignores labels. That also means that no replacement of a label can open a hole.
 
@@ -38,9 +39,23 @@ Three things can still put the match in an ad's place: the CDN, a creative that 
 
 ## What it costs
 
-COSTS
+These are by counting the encodings, for one session and an ad of 30 s. None was measured.
 
-**One hole voids the rest of the ad.** In an ad of 30 s, the events are in segments 0, 3, 7, 11 and 14 of 15. One segment that is never acknowledged voids 2.3 of the five on average, where it used to void 0.33. The players repeat each receipt until it is confirmed, so a hole takes a real skip, a hidden page, or a player that dies with receipts in hand.
+| | 0.7.0 | Now |
+|---|---|---|
+| Receipts for the ad | 5 | 15 |
+| Stored for them | 5 runs: 25 bytes packed, 120 in memory | 1 run: 12 bytes packed, 24 in memory |
+| Stored for its deliveries | 5 runs, about 55 bytes | 1 run, about 20 bytes |
+| In a round during the break | A report of about 20 bytes, and 6 more in every third | A run of 13 bytes |
+| In a round outside a break | That report | Nothing |
+| In each replica's memory besides | About 200 bytes | Nothing |
+| Rounds of its own | One for a join, a seek, a pause, or eight segments of fast play | None |
+| The longest that video waits for this | 400 ms | 0 |
+
+So a break now has as many flushes as play does, where it had about a third for viewers with the same pod. With an ad server, an edge also makes one read and at most one write for each of its shards every 5 s of a break, and a session stores one more range for each break.
+`src/` lost 1,018 lines and gained 543.
+
+**One hole voids the rest of the ad.** In an ad of 30 s, the events are in segments 0, 3, 7, 11 and 14 of 15. One segment that is never acknowledged voids 2.7 of the five on average, where it used to void 0.33. The players repeat each receipt until it is confirmed, so a hole takes a real skip, a hidden page, or a player that dies with receipts in hand.
 
 **A failed edge costs more for players that send no receipts.** It loses its last 5 to 10 s of deliveries, as before. The rest of that one ad is then missing from `delivered`, which says that it is incomplete, and has no beacons. Storing deliveries sooner would narrow that, and only storing each before the next is sent would close it.
 
