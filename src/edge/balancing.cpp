@@ -20,7 +20,8 @@ bool should_move_on(const edge_context& edge, const session_claims& session) {
   }
   // By lot, so that about as many are asked as there are too many, however long they take to go.
   const std::uint32_t watching = edge.viewers.watching();
-  return watching > edge.placement.limit() && session.session.random % watching >= edge.placement.limit() &&
+  const std::uint32_t limit = edge.placement.firm_limit();
+  return watching > limit && session.session.random % watching >= limit &&
          edge.placement.relief(session).has_value();
 }
 

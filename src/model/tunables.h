@@ -117,12 +117,14 @@ inline duration raise_rendition_after_ms(
 inline duration search_hedge_ms({"search_hedge_ms", 80, "ms", 10, 1000,
                                  "After this the next machine is asked for a place as well. Another site "
                                  "gets half as long again, and its round trip."});
+inline ratio asks_per_s({"asks_per_s", 16, "messages a second", 1, 1e6,
+                         "The budget for asking other machines for places. Joins pay only if they fail."});
 inline duration search_deadline_ms({"search_deadline_ms", 1500, "ms", 100, 10'000,
                                     "The longest search for a place."});
 inline duration dwell_ms(
     {"dwell_ms", 30'000, "ms", 2000, 600'000,
-     "A viewer stays this long between optional moves, none goes home this soon after a fault, and an empty "
-     "machine takes this long to fill with them."});
+     "A viewer stays this long between optional moves, none goes to a home that has been back for under "
+     "half of it, and an empty machine takes this long to fill with them."});
 inline ratio shed_share(
     {"shed_share", 0.02, "of viewers a second", 0, 1,
      "The rate at which a late machine gives viewers up. Twice this share of its capacity may go home."});

@@ -62,8 +62,14 @@ class admission_controller {
   [[nodiscard]] std::uint32_t limit_with_slack() const {
     return std::min(machine_.limit_with_slack(), bounds_.capacity());
   }
-  /// Beyond it, viewers go elsewhere if anywhere is better.
+  /// The viewers that it can serve on time.
   [[nodiscard]] std::uint32_t bound() const { return std::min(bounds_.bound(), limit()); }
+  /// These two are firm, as viewer_host says. Beyond the second, viewers go elsewhere if anywhere is
+  /// better.
+  [[nodiscard]] std::uint32_t firm_limit() const {
+    return std::min(bounds_.capacity(), machine_.firm_limit());
+  }
+  [[nodiscard]] std::uint32_t firm_bound() const { return std::min(bounds_.bound(), firm_limit()); }
 
  private:
   struct expected {

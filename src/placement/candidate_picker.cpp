@@ -6,16 +6,17 @@
 
 #include "model/tunables.h"
 #include "placement/failover_policy.h"
-#include "placement/placement.pb.h"
 #include "placement/rendezvous_hash.h"
 
 namespace touchline::placement {
 namespace {
 
-constexpr double doubts_per_second = 16;
-constexpr double max_doubts = 64;
-/// When this many gateways in a row are silent, the site is taken to be.
-constexpr int max_silent_gateways = 2;
+constexpr double doubts_per_second = 4;
+constexpr double paced_joins_per_second = 16;
+constexpr double doubt_savings_s = 4;
+/// For so long, a refusal outweighs any hint. By then the machine has had another burst.
+constexpr millis no_room_ms = segment_period_ms;
+constexpr millis silent_gateway_ms = 2 * segment_period_ms;
 
 /// Remembers the candidate with the lowest rank.
 template <class Rank>
@@ -32,32 +33,38 @@ struct lowest {
 
 }  // namespace
 
-candidate_picker::candidate_picker(util::scheduler& clock, rpc::transport& peers,
+candidate_picker::candidate_picker(util::scheduler& clock, rpc::transport& peers, courier& post,
                                    const cluster::map_view& map, cluster::peer_health& health,
                                    const load_table& loads)
     : clock_(clock),
       peers_(peers),
+      post_(post),
       map_(map),
       loads_(loads),
       health_(health),
-      doubts_(doubts_per_second, max_doubts, clock.now_ms()) {}
+      doubts_(doubts_per_second, doubts_per_second * doubt_savings_s, clock.now_ms()),
+      load_requests_(doubts_),
+      paced_joins_(paced_joins_per_second, paced_joins_per_second * doubt_savings_s, clock.now_ms()) {}
 
 std::optional<node_id> candidate_picker::next(const admission_request& viewer, pass current, scope& left) {
   const bool rate_limited = current.doubts_hints || current.rate_limited;
-  if (rate_limited && doubts_.available(clock_.now_ms()) == 0) {
+  util::token_bucket& pace = current.doubts_hints ? doubts_ : paced_joins_;
+  if (rate_limited && pace.available(clock_.now_ms()) == 0) {
     return std::nullopt;
   }
   while (const auto site = next_site(viewer, current, left)) {
     const bool own = *site == map_.own_site();
-    const auto chosen = own ? next_site_peer(viewer, current, left) : gateway_of(*site, current.wanted);
+    const auto chosen = own ? next_site_peer(viewer, current, left) : gateway_of(*site);
     if (own && chosen) {
       left.tried_machines.push_back(*chosen);
     } else {
       left.tried_sites.push_back(*site);
     }
-    if (chosen) {
+    if (chosen && !own && left.needs_hint && !loads_.site_reports(*site)) {
+      request_load(*chosen);
+    } else if (chosen) {
       if (rate_limited) {
-        doubts_.spend(clock_.now_ms());
+        pace.spend(clock_.now_ms());
       }
       return chosen;
     }
@@ -65,14 +72,35 @@ std::optional<node_id> candidate_picker::next(const admission_request& viewer, p
   return std::nullopt;
 }
 
+void candidate_picker::note_refusal(node_id peer, need wanted) {
+  const site_id site = map_.node(peer).site();
+  (site == map_.own_site() ? by_site_peer_[{peer, wanted}] : by_site_[{site, wanted}]) =
+      clock_.now_ms() + no_room_ms;
+}
+
+void candidate_picker::note_silence(node_id peer) {
+  // The fault may be at either gateway. Only one to which there is a link anyway is probed.
+  health_.missed(post_.first_hop(peer));
+  if (map_.node(peer).site() != map_.own_site()) {
+    silent_until_ms_[peer] = clock_.now_ms() + silent_gateway_ms;
+  }
+}
+
+bool candidate_picker::has_refused(const refusals& of, std::uint32_t id, need wanted) const {
+  const auto found = of.find({id, wanted});
+  return found != of.end() && clock_.now_ms() < found->second;
+}
+
 std::optional<site_id> candidate_picker::next_site(const admission_request& viewer, pass current,
                                                    const scope& left) {
   const auto open = [&](site_id site) {
     return !absl::c_linear_search(left.tried_sites, site) && site != viewer.avoids &&
+           (!left.only_self || site == map_.own_site()) &&
            (!current.late_sites_only || loads_.site_is_late(site)) &&
            (!viewer.avoids_impaired || !loads_.site_is_impaired(site)) &&
            (site == map_.own_site() || current.doubts_hints ||
-            loads_.site_may_have_room(site, current.wanted));
+            loads_.site_may_have_room(site, current.wanted)) &&
+           !(left.needs_hint && has_refused(by_site_, site, current.wanted));
   };
   const auto site_count = static_cast<site_id>(map_.map().sites_size());
   const site_id nearest =
@@ -84,9 +112,9 @@ std::optional<site_id> candidate_picker::next_site(const admission_request& view
   for (site_id site = 0; site < site_count && !left.only_site; ++site) {
     if (open(site)) {
       best.offer(site, site_rank(viewer.key, site, cluster::round_trip_ms(map_.map(), nearest, site)));
-    } else if (current.wanted == need::any_slot && site != map_.own_site() && loads_.site_missing(site)) {
+    } else if (viewer.joining && !left.only_self && site != map_.own_site() && loads_.site_missing(site)) {
       // It may have lost only the origins, in which case its answer makes it a candidate for later viewers.
-      if (const auto gateway = gateway_of(site, current.wanted)) {
+      if (const auto gateway = gateway_of(site)) {
         request_load(*gateway);
       }
     }
@@ -107,6 +135,10 @@ std::optional<node_id> candidate_picker::next_site_peer(const admission_request&
   };
   lowest<std::tuple<bool, bool, bool, double>> best;
   for (const node_id peer : map_.machines_of(map_.own_site())) {
+    if (peer != map_.self() &&
+        (left.only_self || (left.needs_hint && has_refused(by_site_peer_, peer, current.wanted)))) {
+      continue;
+    }
     const load hint = loads_.of_peer(peer);
     const bool hopeful = current.doubts_hints
                              ? peer != map_.self() && map_.node(peer).state() == cluster::active
@@ -141,19 +173,12 @@ bool candidate_picker::suits(node_id machine, const admission_request& viewer) c
   return shard != nullptr && absl::c_linear_search(shard->replicas(), machine);
 }
 
-std::optional<node_id> candidate_picker::gateway_of(site_id site, need wanted) const {
-  const std::vector<node_id>& machines = map_.machines_of(site);
-  int silent_gateways = 0;
-  for (std::size_t step = 0; step < machines.size() && silent_gateways < max_silent_gateways; ++step) {
-    const node_id gateway = machines[(map_.self() + step) % machines.size()];
-    if (map_.node(gateway).state() != cluster::active) {
-      continue;
-    }
-    if (answers(gateway, wanted)) {
+std::optional<node_id> candidate_picker::gateway_of(site_id site) const {
+  for (const node_id gateway : gateways_of(map_, site, map_.own_site())) {
+    const auto silent = silent_until_ms_.find(gateway);
+    if (silent == silent_until_ms_.end() || silent->second <= clock_.now_ms()) {
       return gateway;
     }
-    // A site that still reports has a live gateway somewhere.
-    silent_gateways += loads_.site_reports(site) ? 0 : 1;
   }
   return std::nullopt;
 }
@@ -173,11 +198,11 @@ bool candidate_picker::answers(node_id peer, need wanted) const {
 
 void candidate_picker::request_load(node_id peer) {
   millis& requested_ms = load_requested_ms_[peer];
-  if (clock_.now_ms() - requested_ms >= 2 * tune::probe_every_ms()) {
+  if (clock_.now_ms() - requested_ms >= 2 * tune::probe_every_ms() &&
+      load_requests_.available(clock_.now_ms()) > 0) {
     requested_ms = clock_.now_ms();
-    wire::envelope request;
-    request.set_wants_load(true);
-    peers_.send_message(peer, rpc::channel::placement, request);
+    load_requests_.spend(requested_ms);
+    post_.parcel_for(peer).set_wants_load(true);
   }
 }
 

@@ -53,7 +53,7 @@ load from_wire(const wire::load& message) {
              .impaired = message.impaired()};
   std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),
               known.room.begin());
-  known.limit = message.has_limit() ? message.limit() : known.viewers + known.room_for(need::any_slot);
+  known.limit = message.limit();
   known.link_mbit_s = message.link_mbit_s();
   return known;
 }

@@ -1,5 +1,8 @@
 #include "placement/load_table.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "model/tunables.h"
 #include "placement/placement.pb.h"
 
@@ -10,6 +13,8 @@ constexpr millis round_ms = 200;
 constexpr std::uint64_t rounds_per_report = 2;
 constexpr std::uint64_t rounds_per_repeat = 5;
 constexpr int reporters_per_site = 2;
+/// Fewer may be the fallbacks of one lost site, and truly have too many viewers.
+constexpr std::size_t min_full_sites_for_panic = 4;
 
 constexpr millis hint_life_ms = 2500;
 constexpr millis broadcast_life_ms = 1500;
@@ -116,13 +121,18 @@ bool load_table::may_have_room(need wanted) const {
   return false;
 }
 
-bool load_table::site_missing(site_id site) const {
-  return within(broadcast_ms_, broadcast_life_ms) && fresh_hint(site) == nullptr;
+bool load_table::most_links_seem_full() const {
+  const auto seems_full = [](const load& site) {
+    return 2 * site.full_links > site.machines && site.room_for(need::reserve) == 0;
+  };
+  const std::size_t full = std::ranges::count_if(sites_, [&](const auto& each) {
+    return within(each.second.heard_ms, hint_life_ms) && seems_full(each.second.known);
+  });
+  return full >= min_full_sites_for_panic && std::cmp_greater(2 * full, map_.map().sites_size());
 }
 
-bool load_table::network_calm() {
-  watch_for_faults();
-  return within(broadcast_ms_, broadcast_life_ms) && clock_.now_ms() >= unsettled_until_ms_;
+bool load_table::site_missing(site_id site) const {
+  return within(broadcast_ms_, broadcast_life_ms) && fresh_hint(site) == nullptr;
 }
 
 void load_table::reported_by(node_id peer, const load& message) {
@@ -146,6 +156,7 @@ void load_table::publish() {
   if (rounds_ % rounds_per_report == 0 && reports_for_site()) {
     notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
   }
+  note_who_serves();
   pass_on_link_room(own);
   pass_on_network_room();
   if (rounds_ % rounds_per_repeat == 0) {
@@ -216,20 +227,22 @@ void load_table::read_broadcast(std::string_view bytes) {
   pass_on_network_room();
 }
 
-void load_table::watch_for_faults() {
-  for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
-    hint& about = sites_[site];
-    std::uint32_t machines = within(about.heard_ms, hint_life_ms) ? about.known.machines : 0;
-    if (site == map_.own_site()) {
-      machines = of_own_site().machines;
-    }
-    if (machines != about.machines) {
-      const millis wait_ms =
-          machines < about.machines ? tune::dwell_ms() + (2 * hint_life_ms) : tune::dwell_ms() / 2;
-      unsettled_until_ms_ = std::max(unsettled_until_ms_, clock_.now_ms() + wait_ms);
-      about.machines = machines;
-    }
+void load_table::note_who_serves() {
+  const auto note = [now_ms = clock_.now_ms()](hint& about, bool serves) {
+    about.serving_since_ms = serves ? std::optional(about.serving_since_ms.value_or(now_ms)) : std::nullopt;
+  };
+  for (auto& [site, about] : sites_) {
+    note(about, within(about.heard_ms, hint_life_ms) && about.known.machines > 0);
   }
+  for (auto& [peer, about] : site_peers_) {
+    note(about, map_.knows(peer) && of_peer(peer).machines > 0);
+  }
+}
+
+bool load_table::is_steady(const hints& all, std::uint32_t id) const {
+  const auto found = all.find(id);
+  return found != all.end() && found->second.serving_since_ms &&
+         !within(found->second.serving_since_ms, tune::dwell_ms() / 2);
 }
 
 bool load_table::within(std::optional<millis> then_ms, millis span_ms) const {

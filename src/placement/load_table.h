@@ -25,7 +25,7 @@ class load_table {
   /// It has slots, but most of its machines are too late to fill theirs. The rest would be too, if they took
   /// every join.
   [[nodiscard]] bool own_site_is_late() const;
-  /// With no word of a site, as when the origins are down, it is worth asking.
+  /// With no word of any site, as when the origins are down, it may.
   [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
   /// Another site, which has slots.
   [[nodiscard]] bool site_is_late(site_id site) const;
@@ -35,8 +35,12 @@ class load_table {
   [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }
   /// The origins are heard from, and they have not heard from this site.
   [[nodiscard]] bool site_missing(site_id site) const;
-  /// No machine anywhere has gone or come back lately, as far as this one can see. Call it every second.
-  bool network_calm();
+  /// It has been in service for long enough that viewers may go back to it.
+  [[nodiscard]] bool site_is_steady(site_id site) const { return is_steady(sites_, site); }
+  [[nodiscard]] bool peer_is_steady(node_id peer) const { return is_steady(site_peers_, peer); }
+  /// Most sites have no room of any kind, by estimates of their links. Then either one bottleneck is full or
+  /// the estimates are wrong, and no move can help.
+  [[nodiscard]] bool most_links_seem_full() const;
 
   /// From a peer, its own load; from any other machine, its site's.
   void reported_by(node_id peer, const load& message);
@@ -48,8 +52,9 @@ class load_table {
     load known;
     std::optional<millis> heard_ms;
     std::optional<millis> answered_ms;
-    std::uint32_t machines = 0;  // when last checked for change
+    std::optional<millis> serving_since_ms;
   };
+  using hints = absl::flat_hash_map<std::uint32_t, hint>;
 
   void publish();
   void pass_on_link_room(const load& own);
@@ -57,7 +62,8 @@ class load_table {
   void pass_on_link_rates();
   [[nodiscard]] bool reports_for_site() const;
   void read_broadcast(std::string_view bytes);
-  void watch_for_faults();
+  void note_who_serves();
+  [[nodiscard]] bool is_steady(const hints& all, std::uint32_t id) const;
   [[nodiscard]] bool within(std::optional<millis> then_ms, millis span_ms) const;
   [[nodiscard]] const hint* fresh_hint(site_id site) const;
 
@@ -65,10 +71,9 @@ class load_table {
   const cluster::map_view& map_;
   cluster::gossip& notes_;
   admission_controller& admission_;
-  absl::flat_hash_map<node_id, hint> site_peers_;
-  absl::flat_hash_map<site_id, hint> sites_;
+  hints site_peers_;
+  hints sites_;
   std::optional<millis> broadcast_ms_;
-  millis unsettled_until_ms_ = 0;
   load published_;
   std::vector<double> link_rates_;  // by node, as last heard
   std::uint64_t rounds_ = 0;

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "model/tunables.h"
-#include "placement/placement.pb.h"
+#include "placement/old_places.h"
 #include "util/bytes.h"
 #include "util/metrics.h"
 
@@ -12,22 +12,13 @@ namespace {
 
 constexpr std::size_t max_searches = 16'384;
 constexpr int max_sites_tried = 16;
-/// Doubting goes no further than this, so that refusals do not connect every machine to every site.
 constexpr int max_sites_doubted = 8;
-
-void write(const session_id& session, wire::session& out) {
-  out.set_shard(session.shard);
-  out.set_join_epoch(session.join_epoch);
-  out.set_random(session.random);
-}
-
-session_id read(const wire::session& message) {
-  return {message.shard(), message.join_epoch(), message.random()};
-}
+/// The budget saves up for this long, which lets a lost machine's viewers be spread over a site at once.
+constexpr double ask_savings_s = 2.5;
 
 void write(const admission_request& viewer, wire::ask& out) {
   if (!viewer.joining) {
-    write(viewer.session.session, *out.mutable_moving());
+    write_session(viewer.session.session, *out.mutable_moving());
   }
   out.set_match(viewer.session.match);
   out.set_nearest_site(viewer.session.nearest_site);
@@ -41,7 +32,7 @@ void write(const admission_request& viewer, wire::ask& out) {
 }
 
 admission_request read(const wire::ask& message) {
-  return {.session = {read(message.moving()), message.match(), message.nearest_site(),
+  return {.session = {read_session(message.moving()), message.match(), message.nearest_site(),
                       combination::unpack(message.first_choice())},
           .choice = combination::unpack(message.choice()),
           .joining = !message.has_moving(),
@@ -50,26 +41,28 @@ admission_request read(const wire::ask& message) {
           .avoids_impaired = message.avoids_impaired()};
 }
 
+need need_numbered(std::uint32_t number) {
+  return static_cast<need>(std::min<std::size_t>(number, need_count - 1));
+}
+
 }  // namespace
 
-placement_search::placement_search(util::scheduler& clock, rpc::transport& peers,
+placement_search::placement_search(util::scheduler& clock, rpc::transport& peers, courier& post,
                                    const cluster::map_view& map, cluster::peer_health& health,
                                    viewer_host& machine, admission_controller& admission, load_table& loads)
     : clock_(clock),
-      peers_(peers),
+      post_(post),
       map_(map),
       health_(health),
       machine_(machine),
       admission_(admission),
       loads_(loads),
-      picker_(clock, peers, map, health, loads),
-      next_id_(util::random_u64()) {  // so that an answer from before a restart matches nothing
-  peers.listen_for<wire::envelope>(
-      rpc::channel::placement,
-      [this](node_id from, const wire::envelope& message) { receive(from, message); });
-}
+      picker_(clock, peers, post, map, health, loads),
+      next_id_(util::random_u64()),  // so that an answer from before a restart matches nothing
+      budget_(tune::asks_per_s(), tune::asks_per_s() * ask_savings_s, clock.now_ms()) {}
 
-void placement_search::find(const admission_request& viewer, plan passes, const scope& where, on_found done) {
+void placement_search::find(const admission_request& viewer, plan passes, const scope& where, charged cost,
+                            on_found done) {
   if (searches_.size() >= max_searches) {
     done(std::nullopt);
     return;
@@ -80,21 +73,18 @@ void placement_search::find(const admission_request& viewer, plan passes, const 
   active.passes = std::move(passes);
   active.left = where;
   active.whole = where;
+  active.cost = cost;
   active.done = std::move(done);
   active.deadline_ms = clock_.now_ms() + tune::search_deadline_ms();
   advance(id);
 }
 
-void placement_search::release(const session_id& session, node_id at) {
-  wire::envelope message;
-  write(session, *message.mutable_release());
-  peers_.send_message(at, rpc::channel::placement, message);
+bool placement_search::panicking() const {
+  return health_.panicking() || loads_.most_links_seem_full();
 }
 
-void placement_search::tell_left(const session_id& session, node_id at) {
-  wire::envelope message;
-  write(session, *message.mutable_left());
-  peers_.send_message(at, rpc::channel::placement, message);
+bool placement_search::can_afford_ask() const {
+  return budget_.available(clock_.now_ms()) > 0 || paid_departure_ == post_.departures();
 }
 
 void placement_search::advance(std::uint64_t id) {
@@ -120,7 +110,12 @@ void placement_search::advance(std::uint64_t id) {
 }
 
 std::optional<node_id> placement_search::next_candidate(search& active) {
+  const bool may_ask = active.cost == charged::none ||
+                       (!health_.panicking() &&
+                        ((active.cost == charged::if_in_vain && active.asks == 0) || can_afford_ask()));
   while (!active.passes.empty()) {
+    active.left.only_self = !may_ask;
+    active.left.needs_hint = active.cost == charged::all;
     const pass current = active.passes.front();
     active.viewer.avoids_impaired =
         !current.accepts_impaired && machine_.needs_painter(active.viewer.session.match);
@@ -140,12 +135,19 @@ std::optional<node_id> placement_search::next_candidate(search& active) {
 }
 
 void placement_search::ask(std::uint64_t id, search& active, node_id peer) {
-  requests_.Increment();
-  wire::envelope message;
-  write(active.viewer, *message.mutable_ask());
-  message.mutable_ask()->set_search(id);
-  message.mutable_ask()->set_need(static_cast<std::uint32_t>(active.passes.front().wanted));
-  peers_.send_message(peer, rpc::channel::placement, message);
+  wire::parcel& parcel = post_.parcel_for(peer);
+  if (parcel.asks().empty()) {
+    requests_.Increment();
+    if (active.cost == charged::all) {
+      budget_.spend(clock_.now_ms());
+      paid_departure_ = post_.departures();
+    }
+  }
+  ++active.asks;
+  wire::ask& request = *parcel.add_asks();
+  write(active.viewer, request);
+  request.set_search(id);
+  request.set_need(static_cast<std::uint32_t>(active.passes.front().wanted));
   loads_.expect_one(peer);
 
   millis timeout_ms = tune::search_hedge_ms();
@@ -157,57 +159,57 @@ void placement_search::ask(std::uint64_t id, search& active, node_id peer) {
   ++active.unanswered;
   active.awaited = peer;
   active.timeout.once(timeout_ms, [this, id, peer] {
-    health_.missed(peer);
+    picker_.note_silence(peer);
     advance(id);
   });
 }
 
 void placement_search::finish(std::uint64_t id, std::optional<placed> result) {
-  const on_found done = std::move(searches_.at(id).done);
+  search& ended = searches_.at(id);
+  if (!result && ended.cost == charged::if_in_vain) {
+    // With no debt, or a crowd that is turned away together would put off every move.
+    const millis now_ms = clock_.now_ms();
+    budget_.add(-static_cast<double>(std::min(ended.asks, budget_.available(now_ms))), now_ms);
+  }
+  const on_found done = std::move(ended.done);
   searches_.erase(id);
   done(std::move(result));
 }
 
-void placement_search::receive(node_id from, const wire::envelope& message) {
-  if (!map_.knows(from)) {
-    return;
+void placement_search::receive(const wire::parcel& parcel, node_id via) {
+  if (parcel.has_load()) {
+    picker_.note_answer(parcel.from());
+    loads_.reported_by(parcel.from(), from_wire(parcel.load()));
   }
-  health_.heard(from);
-  if (message.has_load()) {
-    loads_.reported_by(from, from_wire(message.load()));
+  for (const wire::ask& request : parcel.asks()) {
+    on_request(parcel.from(), via, request);
   }
-  if (message.has_ask()) {
-    on_request(from, message.ask());
-  } else if (message.has_answer()) {
-    on_answer(from, message.answer());
-  } else if (message.has_release()) {
-    machine_.release(read(message.release()));
-  } else if (message.has_left()) {
-    machine_.vacate(read(message.left()));
-  } else if (message.wants_load()) {
-    wire::envelope only_load;
-    reply(from, only_load);
+  for (const wire::answer& reply : parcel.answers()) {
+    on_answer(parcel.from(), reply);
+  }
+  if (parcel.wants_load()) {
+    reply_to(parcel.from(), via);
   }
 }
 
-void placement_search::on_request(node_id from, const wire::ask& request) {
-  const auto wanted = static_cast<need>(std::min<std::size_t>(request.need(), need_count - 1));
+void placement_search::on_request(node_id from, node_id via, const wire::ask& request) {
+  const need wanted = need_numbered(request.need());
   admission_request viewer = read(request);
-  auto answer = [this, from, id = request.search()](std::optional<placed> result) {
-    wire::envelope message;
-    message.mutable_answer()->set_search(id);
+  auto answer = [this, from, via, wanted, id = request.search()](std::optional<placed> result) {
+    wire::answer& reply = *reply_to(from, via).add_answers();
+    reply.set_search(id);
+    reply.set_need(static_cast<std::uint32_t>(wanted));
     if (result) {
-      write(result->session.session, *message.mutable_answer()->mutable_granted());
-      message.mutable_answer()->set_machine(result->machine);
+      write_session(result->session.session, *reply.mutable_granted());
+      reply.set_machine(result->machine);
     }
-    reply(from, message);
   };
   if (!is_site_peer(from)) {
     plan passes{{.wanted = wanted, .accepts_impaired = !viewer.avoids_impaired}};
     if (wanted == need::any_slot) {
       passes.push_back({.wanted = wanted, .doubts_hints = true, .accepts_impaired = !viewer.avoids_impaired});
     }
-    find(viewer, std::move(passes), {.only_site = map_.own_site()}, answer);
+    find(viewer, std::move(passes), {.only_site = map_.own_site()}, charged::if_in_vain, answer);
   } else if (const auto session = admission_.admit(viewer, wanted)) {
     viewer.session.session = *session;
     answer(placed{viewer.session, map_.self()});
@@ -220,14 +222,17 @@ void placement_search::on_answer(node_id from, const wire::answer& reply) {
   const auto found = searches_.find(reply.search());
   if (reply.has_granted() && found != searches_.end() && map_.knows(reply.machine())) {
     session_claims session = found->second.viewer.session;
-    session.session = read(reply.granted());
+    session.session = read_session(reply.granted());
     finish(reply.search(), placed{session, reply.machine()});
     return;
   }
   if (reply.has_granted() && map_.knows(reply.machine())) {
-    release(read(reply.granted()), reply.machine());
+    *post_.parcel_for(reply.machine()).add_released() = reply.granted();
   }
   if (found != searches_.end()) {
+    if (!found->second.viewer.joining) {
+      picker_.note_refusal(from, need_numbered(reply.need()));
+    }
     --found->second.unanswered;
     if (found->second.awaited.value_or(from) == from) {
       advance(reply.search());
@@ -235,9 +240,10 @@ void placement_search::on_answer(node_id from, const wire::answer& reply) {
   }
 }
 
-void placement_search::reply(node_id to, wire::envelope& message) {
-  *message.mutable_load() = to_wire(is_site_peer(to) ? admission_.own_load() : loads_.of_own_site());
-  peers_.send_message(to, rpc::channel::placement, message);
+wire::parcel& placement_search::reply_to(node_id from, node_id via) {
+  wire::parcel& parcel = post_.parcel_for(from, via);
+  *parcel.mutable_load() = to_wire(is_site_peer(from) ? admission_.own_load() : loads_.of_own_site());
+  return parcel;
 }
 
 }  // namespace touchline::placement

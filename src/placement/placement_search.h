@@ -2,6 +2,9 @@
 // A candidate that is slow to answer is not waited for. The next is asked too, the first grant wins, and any
 // later grant is handed back.
 //
+// Asks spend from one budget, a token for each parcel that carries any. So searches that begin together cost
+// as much as the machines that they ask, and trouble cannot multiply them.
+//
 // Invariant: every search ends, within a number of sites and a deadline, and reports exactly once.
 #pragma once
 
@@ -16,27 +19,32 @@
 
 namespace touchline::placement {
 
-namespace wire {
-class answer;
-class ask;
-class envelope;
-}  // namespace wire
-
 using plan = absl::InlinedVector<pass, 8>;
+
+/// Which of a search's asks the budget must cover.
+enum class charged : std::uint8_t {
+  all,
+  if_in_vain,  // a join's, or another site's. The first is free, and so are the rest if they find a place.
+  none,        // a drain is an operator's order, and searches once for each viewer
+};
 
 class placement_search {
  public:
   using on_found = std::function<void(std::optional<placed>)>;
 
-  placement_search(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& map,
+  placement_search(util::scheduler& clock, rpc::transport& peers, courier& post, const cluster::map_view& map,
                    cluster::peer_health& health, viewer_host& machine, admission_controller& admission,
                    load_table& loads);
 
   /// `done` may run before this returns.
-  void find(const admission_request& viewer, plan passes, const scope& where, on_found done);
-  /// Tells a machine that the viewer has a place elsewhere.
-  void release(const session_id& session, node_id at);
-  void tell_left(const session_id& session, node_id at);
+  void find(const admission_request& viewer, plan passes, const scope& where, charged cost, on_found done);
+  void receive(const wire::parcel& parcel, node_id via);
+
+  /// So many machines seem to be in trouble that none of it is believed, and viewers are served where they
+  /// are.
+  [[nodiscard]] bool panicking() const;
+  /// The budget has an ask left. Asks that leave together are all allowed, and it is then in debt for them.
+  [[nodiscard]] bool can_afford_ask() const;
 
  private:
   struct search {
@@ -46,9 +54,11 @@ class placement_search {
     plan passes;  // those that remain
     scope whole;
     scope left;
+    charged cost = charged::all;
     on_found done;
     millis deadline_ms = 0;
     int sites_tried = 0;
+    std::uint32_t asks = 0;
     int unanswered = 0;
     std::optional<node_id> awaited;
     util::timer timeout;
@@ -59,14 +69,14 @@ class placement_search {
   void ask(std::uint64_t id, search& active, node_id peer);
   void finish(std::uint64_t id, std::optional<placed> result);
 
-  void receive(node_id from, const wire::envelope& message);
-  void on_request(node_id from, const wire::ask& request);
+  void on_request(node_id from, node_id via, const wire::ask& request);
   void on_answer(node_id from, const wire::answer& reply);
-  void reply(node_id to, wire::envelope& message);
+  /// It carries the load of this machine, or of its site.
+  wire::parcel& reply_to(node_id from, node_id via);
   [[nodiscard]] bool is_site_peer(node_id peer) const { return map_.node(peer).site() == map_.own_site(); }
 
   util::scheduler& clock_;
-  rpc::transport& peers_;
+  courier& post_;
   const cluster::map_view& map_;
   cluster::peer_health& health_;
   viewer_host& machine_;
@@ -75,8 +85,10 @@ class placement_search {
   candidate_picker picker_;
   absl::node_hash_map<std::uint64_t, search> searches_;
   std::uint64_t next_id_;
+  util::token_bucket budget_;
+  std::optional<std::uint64_t> paid_departure_;  // the courier's, in which the budget was last spent
   prometheus::Counter& requests_ =
-      util::counter("touchline_placement_asks_total", "Requests to another machine for a place.");
+      util::counter("touchline_placement_asks_total", "Messages that asked another machine for places.");
 };
 
 }  // namespace touchline::placement

@@ -6,6 +6,7 @@
 #include "model/tunables.h"
 #include "placement/join_queue.h"
 #include "placement/join_surge.h"
+#include "placement/old_places.h"
 #include "placement/rebalancer.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -65,8 +66,14 @@ class bounded_placement final : public placement_service {
         admission_(clock, map, machine,
                    chosen.capacity != 0 ? chosen.capacity : safe_capacity(chosen.cores, chosen.file_limit)),
         loads_(clock, map, notes, admission_),
-        search_(clock, peers, map, health, machine, admission_, loads_),
+        post_(clock, peers, map, health,
+              [this](const wire::parcel& parcel, node_id via) {
+                old_places_.receive(parcel);
+                search_.receive(parcel, via);
+              }),
+        search_(clock, peers, post_, map, health, machine, admission_, loads_),
         failover_(clock, health, map, loads_),
+        old_places_(clock, map, machine, failover_, post_),
         rebalancer_(clock, map, machine, admission_, loads_, search_, failover_),
         joins_(clock, machine),
         surge_(clock, chosen.cores),
@@ -100,7 +107,7 @@ class bounded_placement final : public placement_service {
     const bool leaving = state == cluster::draining || state == cluster::removed;
     if (leaving) {
       to = failover_.successor(session.session, left.site);
-    } else if (!redirected && machine_.viewer_count() >= admission_.most_carried()) {
+    } else if (!redirected && machine_.viewer_count() >= admission_.most_carried() && !search_.panicking()) {
       to = left.guessed ? room_for_stock_player(session.session, left.site, resource)
                         : any_room(session.session, left.site);
     }
@@ -111,7 +118,8 @@ class bounded_placement final : public placement_service {
       return to;
     }
     displaced_.Increment();
-    rebalancer_.displaced_arrived(session.session);
+    old_places_.arrived(session.session, left.machine);
+    rebalancer_.displaced_arrived();
     return std::nullopt;
   }
 
@@ -121,7 +129,8 @@ class bounded_placement final : public placement_service {
   }
 
   std::optional<node_id> relief(const session_claims& session) override {
-    const auto to = failover_.overflow(session.session, std::nullopt, need::on_time);
+    const auto to =
+        search_.panicking() ? std::nullopt : failover_.overflow(session.session, std::nullopt, need::on_time);
     const site_id site = to ? map_.node(*to).site() : 0;
     if (!to || (site != map_.own_site() && !loads_.site_reports(site)) ||
         !failover_.may_redirect(session.session)) {
@@ -132,17 +141,12 @@ class bounded_placement final : public placement_service {
   }
 
   void lost_place() override { rebalancer_.look_for_displaced(); }
-  void passed_on(const session_id& session) override { rebalancer_.forget_arrival(session); }
+  void passed_on(const session_id& session) override { old_places_.passed_on(session); }
 
   void leave(const session_id& session) override {
     const cluster::shard_entry* shard = shard_of(map_, session);
-    if (machine_.vacate(session) && shard != nullptr && shard->home() == map_.self()) {
-      return;
-    }
-    for (const node_id replica : route_of(map_, session, map_.self())) {
-      if (replica != map_.self()) {
-        search_.tell_left(session, replica);
-      }
+    if (!machine_.vacate(session) || shard == nullptr || shard->home() != map_.self()) {
+      old_places_.tell_left(session);
     }
   }
 
@@ -159,6 +163,7 @@ class bounded_placement final : public placement_service {
   }
   [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
   [[nodiscard]] std::uint32_t limit() const override { return admission_.limit(); }
+  [[nodiscard]] std::uint32_t firm_limit() const override { return admission_.firm_limit(); }
   [[nodiscard]] std::uint32_t limit_with_reserve() const override {
     return std::min(machine_.limit_with_reserve(), capacity());
   }
@@ -236,7 +241,7 @@ class bounded_placement final : public placement_service {
         .connected = true,
         .key = random_(),
         .owner = surge_.fills_loop() ? map_.self() : machine_.owner_of(join.match, join.choice)};
-    search_.find(joiner, plan_for_join(), {}, [this, join](std::optional<placed> found) {
+    search_.find(joiner, plan_for_join(), {}, charged::if_in_vain, [this, join](std::optional<placed> found) {
       if (!found && machine_.joins_must_wait()) {
         queue(join);  // others' joins came in during the search
         return;
@@ -277,8 +282,10 @@ class bounded_placement final : public placement_service {
   viewer_host& machine_;
   admission_controller admission_;
   load_table loads_;
+  courier post_;
   placement_search search_;
   failover_policy failover_;
+  old_places old_places_;
   rebalancer rebalancer_;
   join_queue joins_;
   join_surge surge_;

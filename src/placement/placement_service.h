@@ -52,7 +52,10 @@ class viewer_host {
   [[nodiscard]] virtual bool needs_painter(match_id /*match*/) const { return false; }
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
-  /// The same, but it does not count viewers as fitting merely because they are here.
+  /// The same for deciding who must go. An estimate of the link can be the machine's own throttled rate, so
+  /// it counts here only while video is seen to be late.
+  [[nodiscard]] virtual std::uint32_t firm_limit() const { return limit(); }
+  /// As limit(), but it does not count viewers as fitting merely because they are here.
   [[nodiscard]] virtual std::uint32_t fitting() const { return limit(); }
   /// As failover_reserve::freed().
   [[nodiscard]] virtual double freed_share() const { return 0; }
@@ -64,7 +67,7 @@ class viewer_host {
   /// Viewers whose own machines are lost take that room, so they keep no joiner from the place of one who has
   /// left. This is where such joins stop.
   [[nodiscard]] virtual std::uint32_t limit_beside_guests() const { return limit(); }
-  /// Beyond it, displaced viewers are sent on to any machine that has some of its reserve left.
+  /// Beyond it, displaced viewers are sent on to any machine that has some of its reserve left. It is firm.
   [[nodiscard]] virtual std::uint32_t limit_with_slack() const { return limit_with_reserve(); }
   [[nodiscard]] virtual bool on_time() const { return true; }
   /// It is at its limit, and the network sets that.
@@ -101,8 +104,8 @@ class viewer_host {
   /// fault.
   virtual void review_avoidance(const session_id& /*session*/) {}
   /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
-  /// made one within a segment's time.
-  virtual void release(const session_id& session) = 0;
+  /// made one within a segment's time. False if it keeps one.
+  virtual bool release(const session_id& session) = 0;
   /// The viewer has left. Frees its place, and says whether it had one.
   virtual bool vacate(const session_id& session) = 0;
 };
@@ -117,6 +120,7 @@ struct placed {
 struct site_left {
   std::optional<site_id> site;
   bool guessed = false;
+  std::optional<node_id> machine;  // in whichever site
 };
 
 class placement_service {
@@ -144,6 +148,8 @@ class placement_service {
   virtual std::optional<node_id> alternative(const session_claims& session,
                                              const std::function<bool(node_id)>& doubts) = 0;
 
+  /// As viewer_host's, within the capacity.
+  [[nodiscard]] virtual std::uint32_t firm_limit() const { return limit(); }
   /// For a viewer of a machine that has more than fit: one that would serve it on time, if any is known.
   virtual std::optional<node_id> relief(const session_claims& session) = 0;
 

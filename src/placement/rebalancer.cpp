@@ -4,6 +4,7 @@
 #include <array>
 
 #include "model/tunables.h"
+#include "placement/old_places.h"
 #include "placement/rendezvous_hash.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -19,11 +20,6 @@ constexpr millis tick_ms = 200;
 constexpr millis wave_ms = 30;
 constexpr std::uint64_t ticks_per_second = 1000 / tick_ms;
 constexpr std::size_t min_searches_at_once = 256;
-constexpr std::size_t max_arrivals_remembered = 100'000;
-/// By then its old machine can see that the viewer has gone, and the rest of its wave has landed.
-constexpr millis settle_after_ms = 2500;
-/// A place goes by itself after half of this, but requests that lay unread at a frozen machine renew it.
-constexpr millis old_place_memory_ms = 60'000;
 constexpr std::array reason_names{"drain", "displaced", "late", "homeward", "impaired"};
 
 std::size_t a_second(double moves) {
@@ -60,42 +56,35 @@ rebalancer::rebalancer(util::scheduler& clock, const cluster::map_view& map, vie
   ticker_.every(tick_ms, [this] { tick(); });
 }
 
-void rebalancer::displaced_arrived(const session_id& session) {
+void rebalancer::displaced_arrived() {
   has_displaced_ = true;
-  if (machine_.viewer_count() >= admission_.bound() && !wave_.pending()) {
+  if (machine_.viewer_count() >= admission_.firm_bound() && !wave_.pending()) {
     wave_.once(wave_ms, [this] {
       // Or every slot would be looked through for nothing.
-      if (loads_.may_have_room(need::slot) ||
-          (machine_.viewer_count() > admission_.limit_with_slack() && loads_.may_have_room(need::reserve))) {
+      if (may_move() &&
+          (loads_.may_have_room(need::slot) || (machine_.viewer_count() > admission_.limit_with_slack() &&
+                                                loads_.may_have_room(need::reserve)))) {
         relocate_displaced();
       }
     });
   }
-  if (arrivals_.size() < max_arrivals_remembered) {
-    arrivals_.push_back({session, clock_.now_ms()});
-  }
-}
-
-void rebalancer::forget_arrival(const session_id& session) {
-  std::erase_if(arrivals_, [&session](const arrival& each) { return each.session == session; });
 }
 
 void rebalancer::tick() {
-  ++ticks_;
-  release_old_places();
-  release_at_returned_machines();
-  const cluster::node_state state = map_.node(map_.self()).state();
-  if (state == cluster::draining || state == cluster::removed) {
+  const bool whole_second = ++ticks_ % ticks_per_second == 0;
+  if (map_.leaving()) {
     drain();
     return;
   }
-  has_displaced_ =
-      has_displaced_ || (ticks_ % ticks_per_second == 0 && machine_.viewer_count() > admission_.limit());
+  if (!may_move()) {
+    return;
+  }
+  has_displaced_ = has_displaced_ || (whole_second && machine_.viewer_count() > admission_.firm_limit());
   // Looking through every slot is work too, so a slow machine does it only once a second.
-  if (has_displaced_ && (machine_.on_time() || ticks_ % ticks_per_second == 0)) {
+  if (has_displaced_ && (machine_.on_time() || whole_second)) {
     relocate_displaced();
   }
-  if (ticks_ % ticks_per_second != 0) {
+  if (!whole_second) {
     return;
   }
   if (machine_.painter() == painter_state::impaired) {
@@ -104,51 +93,9 @@ void rebalancer::tick() {
   if (searching_.empty() && admission_.bounds().running_late() && loads_.may_have_room(need::roomy)) {
     shed();
   }
-  if (loads_.network_calm() && searching_.empty() && machine_.on_time()) {
+  if (searching_.empty() && machine_.on_time()) {
     return_home();
   }
-}
-
-/// A viewer who fails over leaves a slot at each live machine that it tried, this one included if it has gone
-/// on again. After a mass reconnect those would count everyone twice for half a minute.
-void rebalancer::release_old_places() {
-  while (!arrivals_.empty() && clock_.now_ms() - arrivals_.front().at_ms >= settle_after_ms) {
-    const session_id session = arrivals_.front().session;
-    arrivals_.pop_front();
-    const std::uint32_t viewers_before = machine_.viewer_count();
-    machine_.release(session);
-    if (machine_.viewer_count() < viewers_before) {
-      continue;  // it has gone on, so its old slot may be its only one, and must not go to a joiner
-    }
-    for (const node_id replica : route_of(map_, session, map_.self())) {
-      if (failover_.works(replica)) {
-        search_.release(session, replica);
-      } else if (replica != map_.self()) {
-        unreleased& held = unreleased_[replica];
-        held.out_of_service_ms = clock_.now_ms();
-        if (held.places.size() < max_arrivals_remembered) {
-          held.places.push_back({session, clock_.now_ms()});
-        }
-      }
-    }
-  }
-}
-
-void rebalancer::release_at_returned_machines() {
-  const millis now_ms = clock_.now_ms();
-  for (auto& [machine, held] : unreleased_) {
-    while (!held.places.empty() && now_ms - held.places.front().at_ms > old_place_memory_ms) {
-      held.places.pop_front();
-    }
-    if (!failover_.works(machine)) {
-      held.out_of_service_ms = now_ms;
-    } else if (now_ms - held.out_of_service_ms >= settle_after_ms) {
-      for (const arrival& each : std::exchange(held.places, {})) {
-        search_.release(each.session, machine);
-      }
-    }
-  }
-  std::erase_if(unreleased_, [](const auto& each) { return each.second.places.empty(); });
 }
 
 void rebalancer::drain() {
@@ -184,10 +131,12 @@ void rebalancer::relocate_displaced() {
   });
   has_displaced_ = !displaced.empty() || !searching_.empty();
   std::size_t over_reserve = excess_of(staying, admission_.limit_with_slack());
-  std::size_t over_limit = excess_of(staying, admission_.limit());
-  std::size_t over_bound = excess_of(staying, admission_.bound());
+  std::size_t over_limit = excess_of(staying, admission_.firm_limit());
+  std::size_t over_bound = excess_of(staying, admission_.firm_bound());
   std::ranges::sort(displaced, std::greater{}, &viewer_slot::since_ms);
   const plan relief = relief_plan(loads_.of_own_site());
+  // While only an estimate is exceeded they stay displaced, so that they can still go if it proves right.
+  const bool seems_to_fit = staying <= admission_.limit() && over_reserve == 0;
   bool hopeful = true;
   for (const viewer_slot& viewer : displaced) {
     const bool has_landed = clock_.now_ms() - viewer.since_ms >= settle_after_ms;
@@ -204,7 +153,7 @@ void rebalancer::relocate_displaced() {
       over_reserve = excess_of(over_reserve, leaving);
       over_bound = excess_of(over_bound, leaving);
       over_limit = excess_of(over_limit, leaving);
-    } else if (over_limit + over_reserve == 0 && searching_.empty() && has_landed) {
+    } else if (seems_to_fit && searching_.empty() && has_landed) {
       machine_.settle(viewer.session.session);
     }
   }
@@ -213,7 +162,7 @@ void rebalancer::relocate_displaced() {
 /// Those with the rarest combinations go first, since each takes a composite with it. They go only to a
 /// machine that will still be on time: when all are late, a move is one more cost and no relief.
 void rebalancer::shed() {
-  const std::size_t excess = staying_over(admission_.bound());
+  const std::size_t excess = staying_over(admission_.firm_bound());
   if (excess == 0) {
     return;
   }
@@ -235,33 +184,30 @@ void rebalancer::shed() {
 
 void rebalancer::return_home() {
   const load site = loads_.of_own_site();
-  const std::size_t over_share = staying_over(fair_share(site.viewers, admission_.bound(), site.bound));
   std::size_t budget = a_second(admission_.bounds().capacity() * 2 * tune::shed_share());
-  std::size_t local_budget = over_share;
   for (const viewer_slot& viewer :
-       slots_where([&](const viewer_slot& each) { return may_return(each, over_share > 0); })) {
-    const bool local = viewer.session.nearest_site == map_.own_site();
-    if (budget > 0 && (!local || local_budget > 0) && start(viewer, reason::homeward, {{need::roomy}})) {
+       slots_where([&](const viewer_slot& each) { return may_return(each, site); })) {
+    // Each search that has begun counts in the hints, which may by now show no more room.
+    if (budget > 0 && may_return(viewer, site) && start(viewer, reason::homeward, {{need::roomy}})) {
       --budget;
-      local_budget -= local ? 1 : 0;
     }
   }
 }
 
-bool rebalancer::may_return(const viewer_slot& viewer, bool over_share) const {
+bool rebalancer::may_return(const viewer_slot& viewer, const load& site) const {
   const site_id nearest = viewer.session.nearest_site;
   if (nearest != map_.own_site()) {
-    return has_dwelt(viewer) && avoided(viewer) != nearest && loads_.site_reports(nearest) &&
+    return has_dwelt(viewer) && avoided(viewer) != nearest && loads_.site_is_steady(nearest) &&
            loads_.site_may_have_room(nearest, need::roomy);
   }
-  // Inside a site a move gains nothing but evenness.
+  // Inside a site it goes back to its shard's home, whose rounds then serve it, unless that has its share.
   const cluster::shard_entry* shard = shard_of(map_, viewer.session.session);
-  if (!over_share || shard == nullptr || shard->home() == map_.self() || !has_dwelt(viewer)) {
+  if (shard == nullptr || shard->home() == map_.self() || !has_dwelt(viewer) ||
+      !loads_.peer_is_steady(shard->home())) {
     return false;
   }
   const load home = loads_.of_peer(shard->home());
-  return home.room_for(need::roomy) > 0 && std::uint64_t{home.viewers + 1} * admission_.bound() <
-                                               std::uint64_t{machine_.viewer_count()} * home.bound;
+  return home.room_for(need::roomy) > 0 && home.viewers < fair_share(site.viewers, home.bound, site.bound);
 }
 
 std::optional<site_id> rebalancer::avoided(const viewer_slot& viewer) const {
@@ -308,7 +254,7 @@ bool rebalancer::start(const viewer_slot& viewer, reason why, plan passes) {
   const admission_request moving{
       .session = viewer.session, .choice = viewer.choice, .key = session.shard, .avoids = avoided(viewer)};
   searching_.insert(session);
-  search_.find(moving, std::move(passes), elsewhere,
+  search_.find(moving, std::move(passes), elsewhere, why == reason::drain ? charged::none : charged::all,
                [this, session, why, avoids = moving.avoids](std::optional<placed> found) {
                  searching_.erase(session);
                  if (found) {

@@ -4,14 +4,14 @@
 // Invariants:
 // - A viewer who has a place is never moved to make room for another. Only the displaced are.
 // - Except in a drain, a viewer is moved only to a place that is already reserved for it.
+// - Viewers move by firm limits, so an estimate of the link moves nobody while video is on time.
+// - Except in a drain, nobody is moved in a panic, or beyond the search's budget.
 // - A viewer stays half a minute between optional moves, and drifts only towards home, so none bounces.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <deque>
-#include <map>
 #include <vector>
 
 #include "model/types.h"
@@ -27,34 +27,21 @@ class rebalancer {
              const failover_policy& failover);
 
   /// A viewer with no place is being served here.
-  void displaced_arrived(const session_id& session);
-  void forget_arrival(const session_id& session);
+  void displaced_arrived();
   void look_for_displaced() { has_displaced_ = true; }
 
  private:
   enum class reason : std::uint8_t { drain, displaced, late, homeward, impaired };
   using slot_filter = std::function<bool(const viewer_slot&)>;
 
-  struct arrival {
-    session_id session;
-    millis at_ms = 0;
-  };
-
-  /// The old places at a machine that could not be told to release them.
-  struct unreleased {
-    std::deque<arrival> places;
-    millis out_of_service_ms = 0;  // when it last was
-  };
-
+  [[nodiscard]] bool may_move() const { return !search_.panicking() && search_.can_afford_ask(); }
   void tick();
-  void release_old_places();
-  void release_at_returned_machines();
   void drain();
   void evacuate();
   void relocate_displaced();
   void shed();
   void return_home();
-  [[nodiscard]] bool may_return(const viewer_slot& viewer, bool over_share) const;
+  [[nodiscard]] bool may_return(const viewer_slot& viewer, const load& site) const;
   [[nodiscard]] std::optional<site_id> avoided(const viewer_slot& viewer) const;
   [[nodiscard]] bool has_dwelt(const viewer_slot& viewer) const;
 
@@ -74,8 +61,6 @@ class rebalancer {
   placement_search& search_;
   const failover_policy& failover_;
   absl::flat_hash_set<session_id> searching_;
-  std::deque<arrival> arrivals_;
-  std::map<node_id, unreleased> unreleased_;
   bool has_displaced_ = false;
   std::uint64_t ticks_ = 0;
   util::timer ticker_;

@@ -78,16 +78,38 @@ TEST_P(moves, give_a_restarted_machine_of_a_lone_site_its_share_back) {
   EXPECT_LE(day.max_moves(), 2);
 }
 
-TEST_P(moves, do_not_drift_home_soon_after_another_fault) {
+TEST_P(moves, do_not_drift_home_to_a_site_that_keeps_failing) {
   match_day day({.sites = 6, .capacity = 300, .seed = GetParam()});
   day.fill(150);
   day.kill_site(0);
   day.run_s(60);
-  day.restart_site(0);
-  day.run_s(5);
-  day.kill_site(3);
-  day.run_s(31);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    day.restart_site(0);
+    day.run_s(10);
+    EXPECT_EQ(day.sites.viewers_at(0), 0);
+    day.kill_site(0);
+    day.run_s(5);
+  }
   EXPECT_EQ(day.audience.seen.bystanders_hurt, 0);
+}
+
+TEST_P(moves, bring_viewers_home_within_a_minute_although_machines_keep_failing_elsewhere) {
+  match_day day({.sites = 6, .capacity = 300, .seed = GetParam()});
+  day.fill(150);
+  day.kill_site(0);
+  day.run_s(10);
+  day.restart_site(0);
+  for (int failures = 0; failures < 6; ++failures) {
+    day.sites.kill(17);
+    day.run_s(5);
+    day.sites.start(17);
+    day.run_s(5);
+  }
+  EXPECT_EQ(std::ranges::count_if(day.audience.viewers,
+                                  [&](const auto& who) {
+                                    return who.session.nearest_site == 0 && day.sites.site_of(who.at) != 0;
+                                  }),
+            0);
 }
 
 TEST_P(moves, empty_a_drained_site_promptly) {

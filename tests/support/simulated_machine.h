@@ -29,10 +29,15 @@ class simulated_machine final : public placement::viewer_host {
   [[nodiscard]] placement::painter_state painter() const override { return painter_is; }
   [[nodiscard]] bool needs_painter(match_id /*match*/) const override { return match_has_bands; }
   [[nodiscard]] std::uint32_t limit() const override {
+    if (link_guess) {
+      return *link_guess;
+    }
     return link_full ? viewer_count()
                      : static_cast<std::uint32_t>(static_cast<double>(segment_period_ms) / 2 /
                                                   std::max(ms_per_write, 1e-3));
   }
+  [[nodiscard]] std::uint32_t firm_limit() const override { return link_guess ? UINT32_MAX : limit(); }
+  [[nodiscard]] std::uint32_t limit_with_slack() const override { return firm_limit(); }
   [[nodiscard]] millis join_patience_ms() const override { return 500; }
   [[nodiscard]] bool network_is_full() const override { return link_full; }
   [[nodiscard]] std::int64_t link_room() const override { return own_link_room; }
@@ -68,11 +73,12 @@ class simulated_machine final : public placement::viewer_host {
       held->slot.displaced = false;
     }
   }
-  void release(const session_id& session) override {
+  bool release(const session_id& session) override {
     if (const place* held = find(session);
         held != nullptr && clock_.now_ms() - held->requested_ms > segment_period_ms) {
       places.erase(session);
     }
+    return !places.contains(session);
   }
 
   bool vacate(const session_id& session) override { return places.erase(session) > 0; }
@@ -109,6 +115,7 @@ class simulated_machine final : public placement::viewer_host {
   placement::painter_state painter_is = placement::painter_state::untried;
   bool match_has_bands = false;
   bool link_full = false;
+  std::optional<std::uint32_t> link_guess;  // a limit that rests on an estimate
   std::int64_t own_link_room = 0;
   std::int64_t others_link_room = 0;
   bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204

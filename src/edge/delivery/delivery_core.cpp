@@ -131,17 +131,18 @@ void delivery_core::review_avoidance(const session_id& session) {
   }
 }
 
-void delivery_core::release(const session_id& session) {
+bool delivery_core::release(const session_id& session) {
   viewer_slot* viewer = viewers_.find(session);
   if (viewer == nullptr) {
-    return;
+    return true;
   }
   if (viewer->requests == 0 &&
       (!viewer->connected || clock_.now_ms() - viewer->heard_ms > viewer->period_ms)) {
     viewers_.hand_over(*viewer);
-  } else {
-    viewer->visit.note_other_place(clock_.now_ms());
+    return true;
   }
+  viewer->visit.note_other_place(clock_.now_ms());
+  return false;
 }
 
 bool delivery_core::vacate(const session_id& session) {

@@ -55,12 +55,13 @@ class delivery_core final : placement::viewer_host {
     return painter_ != nullptr && painter_->needed_by(match);
   }
   [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
+  [[nodiscard]] std::uint32_t firm_limit() const override { return load_.firm_limit(); }
   [[nodiscard]] std::uint32_t fitting() const override { return load_.fitting(); }
   [[nodiscard]] double freed_share() const override { return load_.freed_share(); }
   [[nodiscard]] double link_mbit_s() const override { return load_.stated_mbit_s(); }
   void set_link_rates(const std::vector<double>& mbit_s) override { load_.set_link_rates(mbit_s); }
   [[nodiscard]] std::uint32_t limit_with_reserve() const override { return load_.limit_with_reserve(); }
-  [[nodiscard]] std::uint32_t limit_with_slack() const override { return load_.limit_with_slack(); }
+  [[nodiscard]] std::uint32_t limit_with_slack() const override { return load_.firm_limit_with_slack(); }
   [[nodiscard]] std::uint32_t limit_beside_guests() const override { return load_.limit_beside(guests()); }
   /// Its viewers whose own machines are lost or out of service.
   [[nodiscard]] std::uint32_t guests() const;
@@ -86,7 +87,7 @@ class delivery_core final : placement::viewer_host {
   void move(const session_id& session, node_id to) override;
   void settle(const session_id& session) override;
   void review_avoidance(const session_id& session) override;
-  void release(const session_id& session) override;
+  bool release(const session_id& session) override;
   bool vacate(const session_id& session) override;
 
   void choose_keepalive_targets();

@@ -110,7 +110,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     // One who can be moved is better served now, and then sent to a place that is reserved for it.
     const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
                                       edge_.viewers.count() < 2 * edge_.placement.limit());
-    elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, is_stock}, stays,
+    elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, is_stock, previous}, stays,
                                                   absl::HashOf(request.track, number, query.part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);

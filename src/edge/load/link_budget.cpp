@@ -52,7 +52,8 @@ void link_budget::read_rates() {
         return !cluster::is_absent(view_.node(peer));
       }));
   stated_mbit_s_ = lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max(sharing, 1.0));
-  known_mbit_s_ = rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
+  known_mbit_s_ = firm_mbit_s_ =
+      rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
   if (stated_mbit_s_ == 0) {
     known_mbit_s_ = lower_rate(known_mbit_s_, link_.window().seen_mbit_s() / payload_share);
   }
@@ -135,25 +136,29 @@ millis link_budget::time_for_segments_ms(std::size_t viewers) const {
 }
 
 std::uint32_t link_budget::limit() const {
-  return std::min(reserved_limit(share_), corrected() ? corrected_limit() : no_limit);
+  return std::min(reserved_limit(known_mbit_s_, share_), corrected() ? corrected_limit() : no_limit);
 }
 
 std::uint32_t link_budget::limit_with_reserve() const {
   // The slack goes on the error of an estimate.
-  return corrected() ? std::min(reserved_limit(1), delivered_limit(1))
-                     : with_half_the_slack(reserved_limit(1), tune::max_link_fill());
+  return corrected() ? std::min(reserved_limit(known_mbit_s_, 1), delivered_limit(1))
+                     : firm_limit_with_reserve();
 }
 
-std::uint32_t link_budget::reserved_limit(double share) const {
+std::uint32_t link_budget::firm_limit_with_reserve() const {
+  return with_half_the_slack(reserved_limit(firm_mbit_s_, 1), tune::max_link_fill());
+}
+
+std::uint32_t link_budget::reserved_limit(double mbit_s, double share) const {
   const double here = viewers_.count_here();
   const double measured = unplanned_bytes_.each();
-  if (known_mbit_s_ == 0 || reserved_.newcomer_bytes() + measured == 0) {
+  if (mbit_s == 0 || reserved_.newcomer_bytes() + measured == 0) {
     return no_limit;
   }
   const double overhead = measured > 0 ? measured : usual_overhead_bytes;
   const double newcomer = reserved_.newcomer_bytes() + overhead;
   const double taken = reserved_.bytes() + (here * overhead);
-  const double left = reservable_bytes(known_mbit_s_, share) - taken;
+  const double left = reservable_bytes(mbit_s, share) - taken;
   // Room is counted in viewers like those who are here, but there is none unless any newcomer would fit.
   const double room =
       left >= 0 && left < newcomer ? 0 : left / (reserved_.bytes() > 0 ? taken / here : newcomer);

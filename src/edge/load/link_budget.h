@@ -36,6 +36,11 @@ class link_budget {
   [[nodiscard]] std::uint32_t limit() const;
   /// The same for the whole link.
   [[nodiscard]] std::uint32_t limit_with_reserve() const;
+  /// These two go by the stated rate, or the card's, whatever has been seen delivered.
+  [[nodiscard]] std::uint32_t firm_limit() const { return reserved_limit(firm_mbit_s_, share_); }
+  [[nodiscard]] std::uint32_t firm_limit_with_reserve() const;
+  /// By the stated rate alone.
+  [[nodiscard]] double stated_ms_per_viewer() const;
   /// The part of the audience that a CDN cannot take, since it carries no parts and no old video, and since
   /// some apps do not follow it.
   [[nodiscard]] double share_without_cdn() const {
@@ -64,9 +69,7 @@ class link_budget {
   [[nodiscard]] bool corrected() const { return stated_mbit_s_ == 0 || clock_.now_ms() < doubted_until_ms_; }
   void read_rates();
   void review();
-  /// By the stated rate alone.
-  [[nodiscard]] double stated_ms_per_viewer() const;
-  [[nodiscard]] std::uint32_t reserved_limit(double share) const;
+  [[nodiscard]] std::uint32_t reserved_limit(double mbit_s, double share) const;
   [[nodiscard]] std::uint32_t delivered_limit(double share) const;
   [[nodiscard]] std::uint32_t corrected_limit() const;
   /// Above 1, downloads that take that long leave no room for the viewers of the sites that may be lost.
@@ -91,7 +94,8 @@ class link_budget {
   // As of the last period.
   double share_;
   double stated_mbit_s_ = 0;
-  double known_mbit_s_ = 0;  // that, the card's, or what pairs of responses show
+  double firm_mbit_s_ = 0;   // that, or the card's
+  double known_mbit_s_ = 0;  // that, or what pairs of responses show
   std::uint32_t served_ = 0;
   std::uint64_t joins_ = 0;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in

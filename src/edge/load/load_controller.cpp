@@ -154,6 +154,25 @@ std::uint32_t load_controller::limit_with_slack() const {
                   sessions_for(network_.limit_with_reserve()));
 }
 
+bool load_controller::seen_late() const {
+  return std::max(measured_ms_ + queue_ms(), network_.full_download_ms()) > tune::render_deadline_ms();
+}
+
+std::uint32_t load_controller::firm_limit() const {
+  if (seen_late()) {
+    return limit();
+  }
+  return std::min(processor_limit(), sessions_for(network_.firm_limit()));
+}
+
+std::uint32_t load_controller::firm_limit_with_slack() const {
+  if (seen_late()) {
+    return limit_with_slack();
+  }
+  return std::min(with_half_the_slack(processor_.limit(1, 0), tune::max_loop_fill()),
+                  sessions_for(network_.firm_limit_with_reserve()));
+}
+
 std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
   const std::uint32_t own = fitting();
   const auto freed = static_cast<std::uint32_t>(own * reserve_.freed());
@@ -162,7 +181,7 @@ std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
 
 bool load_controller::more_than_fit() const {
   return processor_.viewers_ms() > segment_period_ms ||
-         time_to_carry_ms(viewers_.live_here()) > segment_period_ms;
+         viewers_.live_here() * network_.stated_ms_per_viewer() > segment_period_ms;
 }
 
 millis load_controller::join_patience_ms() const {

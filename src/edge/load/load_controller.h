@@ -64,6 +64,10 @@ class load_controller {
   [[nodiscard]] std::uint32_t limit_with_reserve() const;
   /// The same with half of the loop's slack. Displaced viewers may stay in that, but none is sent to it.
   [[nodiscard]] std::uint32_t limit_with_slack() const;
+  /// These two are limit() and limit_with_slack() for deciding who must go. They leave out estimates of the
+  /// link, unless video is seen to be late.
+  [[nodiscard]] std::uint32_t firm_limit() const;
+  [[nodiscard]] std::uint32_t firm_limit_with_slack() const;
   /// Where joins stop if that many of its viewers are in the room for lost sites.
   [[nodiscard]] std::uint32_t limit_beside(std::uint32_t guests) const;
   /// As failover_reserve::freed().
@@ -82,7 +86,7 @@ class load_controller {
   [[nodiscard]] millis time_for_segments_ms(std::size_t viewers) const {
     return network_.time_for_segments_ms(viewers);
   }
-  /// For a whole period it has had more viewers than it can keep within the promise.
+  /// For a whole period it has had more viewers than its loop or its stated rate can keep within the promise.
   [[nodiscard]] bool overfull() const { return was_overfull_ && more_than_fit(); }
   /// A new connection waits for no more than the burst ahead of it.
   [[nodiscard]] bool accepts_promptly() const;
@@ -144,6 +148,8 @@ class load_controller {
   [[nodiscard]] std::uint32_t processor_limit() const;
   /// The sessions that it can have, if its link carries the video of that many.
   [[nodiscard]] std::uint32_t sessions_for(std::uint32_t carried) const;
+  /// Or all but, by what bursts and downloads have taken, and not by any prediction.
+  [[nodiscard]] bool seen_late() const;
   [[nodiscard]] bool more_than_fit() const;
   void limit_backlog();
   void report();
