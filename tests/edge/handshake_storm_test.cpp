@@ -43,6 +43,23 @@ TEST(handshake_storm, edges_with_no_capacity_set_admit_only_as_many_as_can_all_r
   EXPECT_EQ(seen.late + seen.behind, 0) << seen;
 }
 
+TEST(handshake_storm, they_fill_the_time_that_one_period_has_and_can_reconnect_at_any_moment_of_it) {
+  for (const millis moment_ms : {0, 400, 800, 1200, 1600, 1900}) {
+    simulated_crowd crowd({.sites = 3, .all_shards = true});
+    crowd.servers.set_costs(costs);
+    for (simulated_edge& each : crowd.servers.edges) {
+      each.core.load().keep_time_for_reconnecting(true);
+    }
+    crowd.join(3 * 400, 16'000);
+    crowd.run_s(20);
+    crowd.servers.world.run_for(moment_ms);
+    EXPECT_GT(crowd.admitted, 3 * 240);
+    crowd.reset_all_connections();
+    const auto seen = crowd.run_s(8);
+    EXPECT_EQ(seen.late + seen.behind, 0) << moment_ms << ' ' << crowd.admitted << ' ' << seen;
+  }
+}
+
 TEST(handshake_storm, known_issue_four_thousand_viewers_a_core_who_lose_them_too_cannot) {
   const std::uint64_t late = late_when_all_reconnect(400, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "");

@@ -27,14 +27,19 @@ docs/overload.md has the arithmetic.)";
 /// filled across a network (journal/the-whole-final.md). Loopback costs a third to a half as much.
 constexpr double usual_viewer_ms = 0.1;
 constexpr double usual_ms_a_megabyte = 1.6;
+/// The dearest that edges have shown (journal/room-to-reconnect.md). A viewer who turns up needs a handshake
+/// for each of its connections, but a slot and a lease only once.
+constexpr double usual_handshake_ms = 0.44;
+constexpr double usual_takeover_ms = 0.33;
 
 struct plan_options {
-  edge::sizing_inputs inputs{.stock_share = 1, .handshake_ms = 0.7};
+  edge::sizing_inputs inputs{.stock_share = 1};
   std::uint32_t sites = 0;
   std::uint32_t machines = 0;
   std::vector<std::string> ladder;
   std::vector<double> mix;
   double sound_kbit_s = ingest::commentary_kbit_s;
+  std::optional<double> handshake_ms;
   bool json = false;
 };
 
@@ -69,6 +74,9 @@ edge::sizing_inputs inputs_of(const plan_options& options) {
   }
   inputs.media_bits_per_s = media_bits_per_s(options);
   inputs.sound_share = options.sound_kbit_s > 0 ? 1 : 0;
+  // As an edge times it, which is the mean for a connection.
+  inputs.handshake_ms = options.handshake_ms.value_or(
+      usual_handshake_ms + (usual_takeover_ms / edge::handshakes_if_displaced(1, inputs.sound_share)));
   if (inputs.viewer_ms == 0) {
     inputs.viewer_ms =
         usual_viewer_ms +
@@ -171,8 +179,8 @@ action declare_plan(CLI::App& app) {
   app.add_option("--viewer-ms", inputs.viewer_ms,
                  "What a viewer takes of the event loop in 2 s (by the rate)")
       ->check(between(0.001, 2000));
-  app.add_option("--handshake-ms", inputs.handshake_ms, "What a new connection takes of it")
-      ->capture_default_str()
+  app.add_option("--handshake-ms", options->handshake_ms,
+                 "What a new connection takes of it (0.6, or 0.77 with no sound)")
       ->check(between(0, 2000));
   app.add_option("--capacity", inputs.capacity, "The edges' setting of that name, if they have it")
       ->check(between(1, 1e8));

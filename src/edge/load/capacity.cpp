@@ -22,7 +22,7 @@ std::uint32_t viewers_for_arrival(double viewer_ms, double arrival_ms, double sh
 }
 
 std::uint32_t viewers_for_reconnecting(double viewer_ms, double handshake_ms, double sound_share) {
-  return viewers_for_loop(viewer_ms + (handshakes_if_displaced(1, sound_share) * handshake_ms), 1);
+  return viewers_for_arrival(viewer_ms + (handshakes_if_displaced(1, sound_share) * handshake_ms), 0, 1);
 }
 
 double reservable_bytes(double link_mbit_s, double share) {
