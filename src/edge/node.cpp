@@ -165,6 +165,8 @@ class node final : viewer_link {
  private:
   void defer_reading(millis for_ms, http::deferred which) override { server_.defer_reading(for_ms, which); }
   void limit_backlog(int connections, millis for_ms) override { server_.limit_backlog(connections, for_ms); }
+  void let_in(double share) override { server_.let_in(share); }
+  [[nodiscard]] std::uint64_t callers_ignored() const override { return server_.callers_ignored(); }
   [[nodiscard]] bool writers_busy() const override { return server_.writers_busy(); }
   congestion::send_window& window() override { return server_.window(); }
   [[nodiscard]] millis accept_wait_ms() const override { return server_.accept_wait_ms(); }

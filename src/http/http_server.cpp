@@ -11,6 +11,7 @@
 #include "io/alpn.h"
 #include "io/hello_workers.h"
 #include "io/listener.h"
+#include "io/syn_filter.h"
 #include "util/assert.h"
 #include "util/metrics.h"
 
@@ -238,6 +239,14 @@ void http_server::defer_reading(millis for_ms, deferred which) {
   // Being woken for each request only to queue it is costly, but responses too large for one write need it.
   context.owner.mute_clients(all && context.blocked_connections == 0);
   state_->deferral.once(for_ms, [this] { state_->resume_reading(); });
+}
+
+void http_server::let_in(double share) {
+  io::let_in(state_->listener.fd(), share);
+}
+
+std::uint64_t http_server::callers_ignored() const {
+  return io::callers_ignored(state_->listener.fd());
 }
 
 void http_server::limit_backlog(int connections, millis for_ms) {

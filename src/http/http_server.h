@@ -104,6 +104,9 @@ class http_server {
   void defer_reading(millis for_ms, deferred which = deferred::all);
   /// See io::listener.
   void limit_backlog(int connections, millis for_ms);
+  /// For these two, see io/syn_filter.h.
+  void let_in(double share);
+  [[nodiscard]] std::uint64_t callers_ignored() const;
 
   /// A burst of responses should pause for a millisecond, for the write threads to catch up.
   [[nodiscard]] bool writers_busy() const;

@@ -217,8 +217,10 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void enqueue(
       input kind, std::function<void()> handle, const std::function<bool()>& wanted = [] { return true; }) {
     const bool new_connection = kind == input::new_connection;
-    if (new_connection && host.now_ms() < backlog_limited_until_ms_ &&
-        std::ssize(accepts_.unread) >= max_backlog_) {
+    const bool backlog_full =
+        host.now_ms() < backlog_limited_until_ms_ && std::ssize(accepts_.unread) >= max_backlog_;
+    if (new_connection && (backlog_full || (door_share < 1 && !world_.chance(door_share)))) {
+      ++ignored_;
       // The caller's kernel tries again, if the caller is still waiting.
       world_.at(world_.now_ms() + 1000, [=, this] {
         if (wanted()) {
@@ -287,6 +289,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     max_backlog_ = connections;
     backlog_limited_until_ms_ = host.now_ms() + for_ms;
   }
+  void let_in(double share) override { door_share = share; }
+  [[nodiscard]] std::uint64_t callers_ignored() const override { return ignored_; }
   [[nodiscard]] bool writers_busy() const override { return false; }
   congestion::send_window& window() override { return window_; }
   [[nodiscard]] millis accept_wait_ms() const override {
@@ -320,6 +324,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   fake_world::node& host;
   cluster::map_view view;
   edge_costs costs;
+  double door_share = 1;
   fake_feed feed;
   fake_session_store sessions;
   fake_compositor compositor;
@@ -377,6 +382,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   double spent_us_ = 0;
   io::class_times times_by_class_{};
   std::uint64_t accepted_ = 0;
+  std::uint64_t ignored_ = 0;
   millis backlogged_since_ms_ = 0;
   int max_backlog_ = 0;
   millis backlog_limited_until_ms_ = 0;

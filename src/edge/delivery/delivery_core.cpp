@@ -16,6 +16,8 @@ delivery_core::delivery_core(const delivery_context& context)
       viewers_(context.clock, context.sessions),
       screens_(context.clock, context.sessions, viewers_, context.feed),
       load_(context.clock, context.view, context.link, viewers_, renditions_),
+      door_(context.clock, context.link,
+            [this] { return door::conditions{viewers_.count(), health_.panicking()}; }),
       cdn_(context.clock, context.time, viewers_, load_, context.cdn, context.cdn_secret),
       stats_(context.clock, context.on_wait),
       feed_waiters_(context.clock, util::priority::reads),

@@ -5,6 +5,7 @@
 #include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
+#include "edge/load/door.h"
 #include "render/painter_check.h"
 
 namespace touchline::edge {
@@ -102,6 +103,7 @@ class delivery_core final : placement::viewer_host {
   screen_limit screens_;
   rendition_cap renditions_;
   load_controller load_;
+  door door_;
   cdn_overflow cdn_;
   delivery_stats stats_;
   util::condition_waiters feed_waiters_;

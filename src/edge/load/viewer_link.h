@@ -13,13 +13,15 @@ struct link_rates {
   double card_mbit_s = 0;  // its share of the network card, which says nothing of the path beyond
 };
 
-/// The first five functions are those of http::http_server.
+/// The first seven functions are those of http::http_server.
 class viewer_link {
  public:
   virtual ~viewer_link() = default;
 
   virtual void defer_reading(millis for_ms, http::deferred which) = 0;
   virtual void limit_backlog(int connections, millis for_ms) = 0;
+  virtual void let_in(double share) = 0;
+  [[nodiscard]] virtual std::uint64_t callers_ignored() const = 0;
   [[nodiscard]] virtual bool writers_busy() const = 0;
   virtual congestion::send_window& window() = 0;
   [[nodiscard]] virtual millis accept_wait_ms() const = 0;
