@@ -1,1 +1,37 @@
-# The door
+# The edge's door
+
+## The problem
+
+In [the collapse](why-it-collapsed.md), players that timed out hung up and dialled again. On one machine that was 80% of the packets offered. Our own players now keep a budget, but 0.7.0's and other people's do not, so the edge needs one.
+It must be tight only while the network is short, since a surge and a lost site's viewers need thousands of connections at once.
+
+## What we built
+
+While an edge is in [panic](panic.md), a socket filter on its listener drops SYNs at random, so that about 0.2 a second pass for each viewer. It stays until callers have been within that rate for 2 s, and for 30 s after the panic at most.
+
+| Way to turn callers away | Verdict |
+|---|---|
+| Accept, and answer 503 or reset | Not tried. The handshake is the cost, and a player that is answered at once dials again at once. |
+| A short backlog, as for a short processor | Not tried. The kernel answers every SYN until the queue of finished handshakes is full, and in a storm few finish. |
+| A firewall's rate limit | It needs privileges that an edge does not have, and cannot follow a panic. |
+| **A classic socket filter** | It needs none, and an ignored SYN costs one packet. It has no memory, so the edge sets its share ten times a second. |
+
+## The trials
+
+There are 24 edges in 8 sites, and 6,000 viewers, two thirds of them stock. Each host passes 2,000 packets a second, and five edges are frozen for 4 s. Each row is one run on a busy machine.
+All have [the budget for moves](budget-for-moves.md), and the mesh and ledger of 0.7.0. A share over 100% is viewers catching up.
+
+| The door | Players | Segments sent in each 10 s afterwards, % | SYNs a second at an edge, at the end |
+|---|---|---|---|
+| It counts accepted connections | 0.7.0's | 29, 9, 15, 72 | 482 |
+| It counts SYNs, during the panic alone | 0.7.0's | 62, 51, 88, 44 | 487 |
+| The same, with the panic held for 30 s, and the send window deaf to queues | 0.7.0's | 67, 108, 141 | 77 |
+| **It counts SYNs, and outlasts the panic** | With a budget, but for stock players' video | 57, 113, 144 | 78 |
+
+**Counting accepted connections did nothing.** Of 700 SYNs a second, only about 50 were ever accepted, since callers gave up within the handshake. The door saw a crowd that was within its budget.
+The kernel counts only the SYNs that a listener drops, so a tight door drops at least 5%, and works out the rate from those.
+
+**The door ended the panic, and then opened to the same storm.** Keepalives got through again long before the players had all been served.
+
+**A second sign of shortage failed.** We also shut the door when segments met a queue of 150 ms, which would have covered networks of three sites, where there is no panic.
+Ten simulated cases of a crowd on a thin link then changed, most by making joiners late. We presume that they had been given a place at an edge whose door then ignored them.

@@ -35,7 +35,9 @@ class rival final : public placement::placement_service {
         admission_(clock, map, machine,
                    which == design::ring || which == design::scatter ? no_bound : chosen.capacity),
         loads_(clock, map, notes, admission_),
-        search_(clock, peers, map, health, machine, admission_, loads_),
+        post_(clock, peers, map, health,
+              [this](const auto& parcel, node_id via) { search_.receive(parcel, via); }),
+        search_(clock, peers, post_, map, health, machine, admission_, loads_),
         failover_(clock, health, map, loads_),
         random_(chosen.seed + map.self()) {}
 
@@ -46,7 +48,7 @@ class rival final : public placement::placement_service {
         .choice = choice,
         .joining = true,
         .key = random_()};
-    search_.find(joiner, {{need::slot}, {need::any_slot}}, {}, std::move(done));
+    search_.find(joiner, {{need::slot}, {need::any_slot}}, {}, placement::charged::none, std::move(done));
   }
 
   void lost_place() override {}
@@ -108,6 +110,7 @@ class rival final : public placement::placement_service {
   placement::viewer_host& machine_;
   placement::admission_controller admission_;
   placement::load_table loads_;
+  placement::courier post_;
   placement::placement_search search_;
   placement::failover_policy failover_;
   std::mt19937_64 random_;
