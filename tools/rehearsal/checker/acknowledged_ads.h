@@ -12,8 +12,8 @@ namespace touchline::rehearsal {
 
 class acknowledged_ads {
  public:
-  /// Takes a segment of that play, and returns the counters that it has earned.
-  std::vector<std::uint16_t> add(const ad_play& play, segment_number number) {
+  /// Takes a segment of that play, and returns the events that it has earned, each with its counter.
+  std::vector<impression> add(const ad_play& play, segment_number number) {
     if (!segments_.insert(number).second) {
       return {};
     }
@@ -22,13 +22,13 @@ class acknowledged_ads {
         unearned_.push_back({{play.begins_in(), number}, each.sponsor});
       }
     }
-    std::vector<std::uint16_t> earned;
+    std::vector<impression> earned;
     std::erase_if(unearned_, [&](const event& each) {
       const auto held =
           std::distance(segments_.lower_bound(each.needs.first), segments_.upper_bound(each.needs.last));
       const bool whole = held > each.needs.last - each.needs.first;
       if (whole) {
-        earned.push_back(each.counter);
+        earned.push_back({each.needs.last, each.counter});
       }
       return whole;
     });

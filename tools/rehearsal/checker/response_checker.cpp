@@ -293,9 +293,9 @@ void response_checker::count_ad_events() {
   for (const auto& [who, number] : std::exchange(ad_receipts_, {})) {
     const ad_window due = ads_due(facts_, who->session, number);
     if (due) {
-      for (const std::uint16_t counter :
+      for (const impression& event :
            acknowledged_ads_[who].add(ads::play_of(facts_.advertising(), due, number), number)) {
-        results_.add(count::ad_events, counter);
+        results_.add(count::ad_events, event.sponsor);
       }
     }
   }

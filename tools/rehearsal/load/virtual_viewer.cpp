@@ -4,6 +4,9 @@
 
 #include <cmath>
 
+#include "ads/pod.h"
+#include "rehearsal/checker/acknowledged_ads.h"
+#include "rehearsal/checker/ad_checker.h"
 #include "render/ownership.h"
 
 namespace touchline::rehearsal {
@@ -475,12 +478,27 @@ void virtual_viewer::report_finding(topic about, std::string_view origin, std::s
 wire::session_record virtual_viewer::acknowledged_runs() const {
   wire::session_record all;
   all.set_session(record_.session);
-  for (const run& each : runs_) {
+  const auto add_run = [&all](segment_number first, segment_number last, std::string_view sponsor) {
     wire::run& added = *all.add_runs();
-    added.set_first(each.first);
-    added.set_last(each.last);
-    added.set_sponsor(each.sponsor == no_sponsor ? std::string(ad_run_name)
-                                                 : context_.names.catalogue().sponsors(each.sponsor));
+    added.set_first(first);
+    added.set_last(last);
+    added.set_sponsor(std::string(sponsor));
+  };
+  acknowledged_ads ads_so_far;
+  for (const run& each : runs_) {
+    if (each.sponsor != no_sponsor) {
+      add_run(each.first, each.last, context_.names.catalogue().sponsors(each.sponsor));
+      continue;
+    }
+    // Of an ad, the service lists only the segments whose events count.
+    for (segment_number number = each.first; number <= each.last; ++number) {
+      if (const ad_window due = ads_due(context_.facts, record_.session, number)) {
+        for (const impression& event :
+             ads_so_far.add(ads::play_of(context_.facts.advertising(), due, number), number)) {
+          add_run(event.segment, event.segment, ad_run_name);
+        }
+      }
+    }
   }
   std::ranges::sort(*all.mutable_runs(), {}, &wire::run::first);
   return all;
