@@ -9,7 +9,7 @@ set(CMAKE_CXX_FLAGS_RACES "-O1 -g1 -gz -fsanitize=thread" CACHE STRING "")
 set(CMAKE_CXX_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_SANITIZE} -fsanitize=fuzzer-no-link" CACHE STRING "")
 # The sanitizers describe every check with pointers, each of which a position-independent program must relocate.
 set(CMAKE_EXE_LINKER_FLAGS_SANITIZE "-no-pie" CACHE STRING "")
-project(touchline VERSION 0.7.0 LANGUAGES C CXX)
+project(touchline VERSION 0.8.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

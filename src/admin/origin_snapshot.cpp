@@ -7,6 +7,7 @@
 #include "admin/origin_status.h"
 #include "admin/shared_sessions.h"
 #include "cluster/map_json.h"
+#include "rpc/protocol.h"
 #include "sessions/model/shard_layout.h"
 
 namespace touchline::admin {
@@ -285,6 +286,9 @@ json origin_status::snapshot() const {
   if (machines.without_feed() > 0) {
     problems.push_back(fmt::format("{} machines lack the feed", machines.without_feed()));
   }
+  if (const rpc::peer_protocols foreign = facts_.foreign_peers(); !foreign.empty()) {
+    problems.push_back(protocol_problem(view_, foreign));
+  }
   list_cuts(problems);
   list_barred(view_.map(), problems);
   list_missing_revocations(view_.map(), problems);
@@ -309,12 +313,13 @@ json origin_status::snapshot() const {
         fmt::format("the origins are {} ms apart, but origin_rtt_ms is {}; raise it, and run 'touchline add'",
                     trip_ms, view_.map().origin_rtt_ms()));
   }
-  return {{"time", shown_time_ms()},       {"seen_by", view_.node(view_.self()).name()},
-          {"epoch", view_.map().epoch()},  {"network", std::move(network)},
-          {"sites", std::move(sites)},     {"origins", std::move(origins)},
-          {"matches", std::move(matches)}, {"lost", std::move(lost)},
-          {"etcd", std::move(etcd)},       {"problems", std::move(problems)},
-          {"unready", unready_nodes()},    {"shared_sessions", to_json(shared_sessions())}};
+  return {{"time", shown_time_ms()},         {"seen_by", view_.node(view_.self()).name()},
+          {"epoch", view_.map().epoch()},    {"network", std::move(network)},
+          {"sites", std::move(sites)},       {"origins", std::move(origins)},
+          {"matches", std::move(matches)},   {"lost", std::move(lost)},
+          {"etcd", std::move(etcd)},         {"problems", std::move(problems)},
+          {"unready", unready_nodes()},      {"shared_sessions", to_json(shared_sessions())},
+          {"protocol", rpc::protocol_number}};
 }
 
 }  // namespace touchline::admin

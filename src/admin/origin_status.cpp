@@ -152,7 +152,6 @@ void origin_status::tick() {
   if (const std::optional<millis> now_ms = time_.now_ms()) {
     own.set_sent_ms(*now_ms);
   }
-  own.set_common_features(cluster::common_features(view_.map()));
   sites_.announce(cluster::topic::keys, own.SerializeAsString());
   own.set_unready(!facts_.problem().empty());
   own.set_problem(own_problem());
@@ -160,7 +159,7 @@ void origin_status::tick() {
     own.add_video_problems(std::move(problem));
   }
   own.set_keys_generation(facts_.keys.generation);
-  own.set_features(cluster::own_features(facts_.keys));
+  own.set_has_wrapping_keys(!facts_.keys.wrapping_keys.empty());
   add_relaying(own);
   facts_.report_to_origins(own.SerializeAsString());
   edges_cut_.Set(own.cut_from_size());
@@ -207,7 +206,10 @@ void origin_status::answer_held() {
     return;
   }
   for (const http::response_handle& reply : std::exchange(held_, {})) {
-    if (isolated()) {
+    if (isolated() && !facts_.foreign_peers().empty()) {
+      reply.problem(503, fmt::format("This origin hears no other node: {}.",
+                                     protocol_problem(view_, facts_.foreign_peers())));
+    } else if (isolated()) {
       reply.problem(503, "This origin hears no other node, so it cannot tell how they are. Ask another.");
     } else if (behind()) {
       reply.problem(503, "This origin cannot read etcd, and others can. Ask another.");
@@ -250,15 +252,21 @@ const status_report* origin_status::recent_report(node_id node) const {
              : nullptr;
 }
 
-feature_reports origin_status::reported_features() const {
-  return [this](node_id node) -> feature_report {
+bool origin_status::hears_most_origins() const {
+  const auto heard = std::ranges::count_if(
+      view_.voters(), [this](node_id id) { return id == view_.self() || recent_report(id) != nullptr; });
+  return 2 * heard > std::ssize(view_.voters());
+}
+
+wrapping_reports origin_status::reported_wrapping_keys() const {
+  return [this](node_id node) -> wrapping_report {
     if (node == view_.self()) {
-      return {cluster::own_features(facts_.keys)};
+      return {!facts_.keys.wrapping_keys.empty()};
     }
     const auto found = reports_.find(node);
-    return found != reports_.end()
-               ? feature_report{found->second.report.features(), clock_.running_ms() - found->second.at_ms}
-               : feature_report{std::nullopt, clock_.running_ms() - started_ms_};
+    return found != reports_.end() ? wrapping_report{found->second.report.has_wrapping_keys(),
+                                                     clock_.running_ms() - found->second.at_ms}
+                                   : wrapping_report{std::nullopt, clock_.running_ms() - started_ms_};
   };
 }
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/feature_floor.h"
+#include "admin/key_readiness.h"
 #include "admin/machine_summary.h"
 #include "admin/match_gauges.h"
 #include "admin/match_status.h"
@@ -18,12 +18,12 @@
 #include "admin/status.h"
 #include "admin/viewer_count.h"
 #include "cluster/cluster_clock.h"
-#include "cluster/features.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
 #include "http/http_server.h"
 #include "model/etcd_member.h"
 #include "packages/delivery_so_far.h"
+#include "rpc/transport.h"
 #include "util/metrics.h"
 
 namespace touchline::admin {
@@ -45,6 +45,7 @@ struct origin_facts {
   std::function<millis()> round_trip_ms = [] { return 0; };
   /// With stored video. They leave the origin's state alone, since the mend may be to restart or replace it.
   std::function<std::vector<std::string>()> video_problems = [] { return std::vector<std::string>(); };
+  std::function<rpc::peer_protocols()> foreign_peers = [] { return rpc::peer_protocols(); };
 };
 
 class origin_status {
@@ -59,13 +60,15 @@ class origin_status {
   [[nodiscard]] util::json snapshot() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
-  /// Edges retime from release 0.6.0 on, which is also the first to report any feature.
-  [[nodiscard]] bool edges_retime() const { return cluster::common_features(view_.map()) != 0; }
-  [[nodiscard]] cluster::feature_refusal check(cluster::feature wanted) const {
-    return check_feature(view_.map(), reported_features(), wanted);
+  /// As in key_readiness.h.
+  [[nodiscard]] refusal check_wrapping_keys() const {
+    return admin::check_wrapping_keys(view_.map(), reported_wrapping_keys());
   }
-  /// As in feature_floor.h.
-  bool raise_floor(cluster::cluster_map& next) const { return admin::raise_floor(next, reported_features()); }
+  bool record_wrapping_keys(cluster::cluster_map& next) const {
+    return admin::record_wrapping_keys(next, reported_wrapping_keys());
+  }
+  /// With this one, over half of the origins have lately been heard on the mesh.
+  [[nodiscard]] bool hears_most_origins() const;
   [[nodiscard]] bool missed_a_rotation() const { return required_.missed(); }
   [[nodiscard]] const required_keys& required() const { return required_; }
   /// What this origin's keys require of other nodes.
@@ -115,7 +118,7 @@ class origin_status {
   [[nodiscard]] const status_report* recent_report(node_id node) const;
   /// By node.
   [[nodiscard]] std::vector<const status_report*> recent_reports() const;
-  [[nodiscard]] feature_reports reported_features() const;
+  [[nodiscard]] wrapping_reports reported_wrapping_keys() const;
   [[nodiscard]] std::vector<shared_session> shared_sessions() const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
   [[nodiscard]] util::json describe_site(site_id id, const network_facts& known,

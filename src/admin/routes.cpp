@@ -10,7 +10,6 @@
 #include "admin/audience_routes.h"
 #include "admin/impression_routes.h"
 #include "admin/required_keys.h"
-#include "cluster/features.h"
 #include "model/session_text.h"
 #include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
@@ -268,18 +267,9 @@ std::optional<member_id> routes::operators_member(const http::request& request,
   return member;
 }
 
-bool routes::may_look_up_viewers(const http::response_handle& reply) const {
-  const bool understood = node_.view.all_nodes_have(cluster::feature::sponsorship);
-  if (!understood) {
-    reply.problem(409, "Looking up viewers needs release 0.6.0 or later on every node. Finish the upgrade.");
-  }
-  return understood;
-}
-
 void routes::find_session(const http::request& request, const path_parts& path,
                           const http::response_handle& reply) {
-  if (const std::optional<session_id> session = operators_session(request, path, reply);
-      session && may_look_up_viewers(reply)) {
+  if (const std::optional<session_id> session = operators_session(request, path, reply)) {
     node_.with_match(path[2], freshness::since_request, reply,
                      [this, reply, session, names_viewer = secrets_.operator_token.accepts(request.bearer())](
                          const model::match_info& match) {
@@ -290,8 +280,7 @@ void routes::find_session(const http::request& request, const path_parts& path,
 
 void routes::find_member(const http::request& request, std::string_view match_name,
                          const http::response_handle& reply) {
-  if (const std::optional<member_id> member = operators_member(request, reply);
-      member && may_look_up_viewers(reply)) {
+  if (const std::optional<member_id> member = operators_member(request, reply)) {
     node_.with_match(match_name, freshness::since_request, reply,
                      [this, reply, member](const model::match_info& match) {
                        serve_member(accounts_, match, *member, reply);
@@ -347,7 +336,7 @@ void routes::impressions(const http::request& request, const path_parts& path,
                          const http::response_handle& reply) {
   if (const auto query = read_impression_query(request, path.size() == 5 ? path[4] : "", reply)) {
     if (query->wants == impression_query::subject::audience &&
-        (!authorise(request, reply, secrets_.operator_token, "operator") || !may_look_up_viewers(reply))) {
+        !authorise(request, reply, secrets_.operator_token, "operator")) {
       return;
     }
     node_.with_match(path[2], freshness::dated, reply, [this, reply, query](const model::match_info& match) {

@@ -83,8 +83,6 @@ class routes {
                                                             const http::response_handle& reply) const;
   [[nodiscard]] std::optional<member_id> operators_member(const http::request& request,
                                                           const http::response_handle& reply) const;
-  /// A replica of release 0.5.0 does not know these questions. If not, it has answered the request.
-  [[nodiscard]] bool may_look_up_viewers(const http::response_handle& reply) const;
   void find_session(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void find_member(const http::request& request, std::string_view match_name,
                    const http::response_handle& reply);

@@ -7,7 +7,7 @@
 #include "admin/shared_sessions.h"
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
-#include "cluster/features.h"
+#include "rpc/protocol.h"
 #include "util/metrics.h"
 
 namespace touchline::admin {
@@ -88,7 +88,6 @@ status_report summarise(const std::deque<reading>& window) {
   for (shared_session& each : most_shared(now.figures.shared)) {
     *report.add_shared() = std::move(each);
   }
-  report.set_retimes(true);
   report.set_epoch(now.figures.epoch);
   report.set_current(now.figures.current);
   report.set_unready(!now.figures.healthy);
@@ -120,6 +119,17 @@ status_report summarise(const std::deque<reading>& window) {
 
 }  // namespace
 
+std::string protocol_problem(const cluster::map_view& view, const rpc::peer_protocols& foreign) {
+  const auto [peer, protocol] = *foreign.begin();
+  return fmt::format(
+      "{} speaks protocol {} and is refused{}, since {} speaks protocol {}; install one release on every "
+      "host, and "
+      "restart those that had another",
+      view.knows(peer) ? view.node(peer).name() : fmt::format("node {}", peer), protocol,
+      foreign.size() > 1 ? fmt::format(" with {} more", foreign.size() - 1) : "",
+      view.node(view.self()).name(), rpc::protocol_number);
+}
+
 struct edge_status::state {
   void report() {
     readings.push_back({clock.now_ms(), figures(), waits});
@@ -127,30 +137,26 @@ struct edge_status::state {
       readings.pop_front();
     }
     status_report message = summarise(readings);
-    // An origin that has yet to be upgraded says nothing of keys that were never rotated.
-    if (readings.back().figures.current_for_ms > 3 * status_period_ms) {
-      required.renew({}, std::nullopt);
-      view.hear_features(std::nullopt);
-    }
     message.set_problem(required.missed() ? std::string(retired_keys_problem)
                                           : problem_of(readings.back().figures));
     message.set_keys_generation(keys.generation);
-    message.set_features(cluster::own_features(keys));
+    message.set_has_wrapping_keys(!keys.wrapping_keys.empty());
     has_problem.Set(message.problem().empty() ? 0 : 1);
     message.set_snapshot_wanted(clock.now_ms() < wanted_until_ms);
     gossip.tell_origins(cluster::topic::status, message.SerializeAsString());
 
     while (!held.empty() && clock.now_ms() - held.front().since_ms > max_hold_ms) {
-      held.front().reply.problem(503, "This edge hears from no origin. Ask an origin or another edge.");
+      const rpc::peer_protocols& foreign = readings.back().figures.foreign_peers;
+      held.front().reply.problem(
+          503, foreign.empty()
+                   ? "This edge hears from no origin. Ask an origin or another edge."
+                   : fmt::format("This edge hears from no origin: {}.", protocol_problem(view, foreign)));
       held.pop_front();
     }
   }
 
   void on_keys(node_id from, const status_report& said) {
     const bool by_edge = said.has_keys_generation();  // which origins do not announce
-    if (said.has_common_features()) {
-      view.hear_features(said.common_features());
-    }
     required.hear(from, said, by_edge ? required_keys::source::edge : required_keys::source::mesh);
     if (const edge_figures now = figures(); !by_edge || !now.cut_off) {
       required.renew(said, now.cluster_ms);
@@ -170,7 +176,7 @@ struct edge_status::state {
 
   util::scheduler& clock;
   cluster::gossip& gossip;
-  cluster::map_view& view;
+  const cluster::map_view& view;
   cluster::keys& keys;
   std::function<edge_figures()> figures;
   required_keys required{clock, keys};
@@ -185,7 +191,7 @@ struct edge_status::state {
   std::deque<held_request> held;
 };
 
-edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::map_view& view,
+edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::map_view& view,
                          cluster::keys& keys, std::function<edge_figures()> figures)
     : state_(new state{clock, gossip, view, keys, std::move(figures)}) {
   state_->reporting.every(status_period_ms, [this] { state_->report(); });

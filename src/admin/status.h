@@ -14,6 +14,7 @@
 #include "cluster/map_view.h"
 #include "http/http_server.h"
 #include "model/load_state.h"
+#include "rpc/transport.h"
 #include "util/scheduler.h"
 
 namespace touchline::admin {
@@ -47,17 +48,20 @@ struct edge_figures {
   bool holds_deliveries = false;
   bool healthy = true;
   std::optional<millis> cluster_ms;
-  millis current_for_ms = 0;            // without a break
   std::optional<viewer_census> census;  // without it, each place counts as a viewer
   std::vector<shared_session> shared;
   std::map<std::uint32_t, match_audience> matches;  // those that have viewers here
+  rpc::peer_protocols foreign_peers;
 };
+
+/// Names the first of these peers, of which there must be some, and says what to do.
+std::string protocol_problem(const cluster::map_view& view, const rpc::peer_protocols& foreign);
 
 class edge_status {
  public:
   /// `figures` is called a few times a second.
-  edge_status(util::scheduler& clock, cluster::gossip& gossip, cluster::map_view& view, cluster::keys& keys,
-              std::function<edge_figures()> figures);
+  edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::map_view& view,
+              cluster::keys& keys, std::function<edge_figures()> figures);
   ~edge_status();
 
   /// How long a held request waited, from its base reaching the site to its answer. One increment.

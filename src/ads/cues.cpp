@@ -65,7 +65,6 @@ class cue_player {
       next.type() == splice::break_start ? start(next) : end(next);
     }
     begin_waiting_break();
-    put_current_break_last();
     return outcome_;
   }
 
@@ -241,18 +240,6 @@ class cue_player {
       outcome_.changed = true;
     } else {
       outcome_.unfilled = length_ms > 0 && (!is_late || !follows_ads);
-    }
-  }
-
-  /// An origin of 0.6.0 reads the events as one, in which the last one's fields prevail, and stores only
-  /// that.
-  void put_current_break_last() {
-    auto& events = *schedule_.mutable_events();
-    const auto current = std::ranges::max_element(events, {}, [this](const cued_event& each) {
-      return std::tuple(is_playing(each), each.waiting(), each.number(), each.end_ms());
-    });
-    if (current != events.end()) {
-      std::rotate(current, std::next(current), events.end());
     }
   }
 

@@ -23,7 +23,7 @@ using mac = std::array<unsigned char, crypto_shorthash_siphashx24_BYTES>;
 constexpr std::uint8_t receipt_format = 1;
 /// A token is `token_fields`, then from format 2 `member_fields`, from format 3 `country_fields`, from format
 /// 4 a `joined_field`, from format 5 a `count_field` and that many `range_fields`, any `sponsor_field`s, and
-/// the MAC. Releases up to 0.5.0 refuse format 3 and later, so a token has the lowest format that holds it.
+/// the MAC. A token has the lowest format that holds it, which keeps URLs short.
 constexpr std::uint8_t token_format = 2;
 constexpr std::uint8_t format_with_country = 3;
 constexpr std::uint8_t format_with_joined = 4;

@@ -83,7 +83,7 @@ void later_erasures::add_original(const cluster::node_entry& node, cluster::revo
 }
 
 void later_erasures::add_whole(cluster::revocation_backup list) {
-  const bool is_of_old_release = !map_.has_feature_floor() && pages_.empty();
+  const bool is_of_old_release = !map_.has_requirements() && pages_.empty();
   if (is_of_old_release && list.entries.size() == old_max_entries && list.pages.empty()) {
     add({forgotten_lifts({map_.revocations(), {}}, {list.entries, list.pages})});
   }

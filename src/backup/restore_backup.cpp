@@ -10,9 +10,9 @@
 #include "backup/later_erasures.h"
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
-#include "cluster/features.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
+#include "cluster/stored_map.h"
 #include "ctl/progress.h"
 #include "io/port_probe.h"
 #include "origin/archive/bucket_claims.h"
@@ -136,7 +136,8 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
   take_origins(map, roster);
   store.bucket = share_bucket(store.keys, claim, in_place);
   cluster::await_revocations(map);
-  map.set_feature_floor(cluster::keyless_features);  // as in any new store
+  map.clear_requirements();  // as in any new store
+  cluster::set_own_protocol(map);
   store.keys[origin::map_key] = map.SerializeAsString();
 
   if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return store.edges.contains(edge); });

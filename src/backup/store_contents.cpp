@@ -4,7 +4,7 @@
 #include <map>
 #include <ranges>
 
-#include "cluster/features.h"
+#include "cluster/stored_map.h"
 #include "model/replay.h"
 #include "model/seal_blobs.h"
 #include "origin/archive/shelf.h"

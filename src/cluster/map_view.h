@@ -10,7 +10,6 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/features.h"
 #include "cluster/map.pb.h"
 #include "cluster/revocation_pages.h"
 #include "util/types.h"
@@ -61,16 +60,6 @@ class map_view {
   void note_offer(page_offer offer) { offer_ = std::move(offer); }
   std::optional<page_offer> take_offer() { return std::exchange(offer_, std::nullopt); }
 
-  /// Origins up to 0.6.0 store no floor, so an edge that is upgraded before them goes by what they announce.
-  [[nodiscard]] bool all_nodes_have(feature wanted) const {
-    return announced_ && !map_.has_feature_floor() ? (*announced_ & bit_of(wanted)) != 0
-                                                   : cluster::all_nodes_have(map_, wanted);
-  }
-  /// Origins of 0.5.0 name no features.
-  void hear_features(std::optional<feature_set> named) {
-    announced_ = named.value_or(announced_.value_or(0));
-  }
-
   /// From an edge's start until it has caught up with another node, its map may be of any age.
   [[nodiscard]] bool unconfirmed() const { return unconfirmed_; }
   void set_unconfirmed(bool unconfirmed) { unconfirmed_ = unconfirmed; }
@@ -85,7 +74,6 @@ class map_view {
   std::uint64_t heard_epoch_ = 0;
   revocation_pages pages_;
   std::optional<page_offer> offer_;
-  std::optional<feature_set> announced_;
   bool unconfirmed_ = false;
   std::vector<std::vector<node_id>> machines_;
   std::vector<node_id> origins_;

@@ -5,8 +5,6 @@
 #include <map>
 #include <utility>
 
-#include "cluster/features.h"
-
 namespace touchline::cluster {
 namespace {
 
@@ -40,8 +38,7 @@ std::vector<node_id> voters_among(const cluster_map& map, std::vector<node_id> s
   for (const node_id id : started) {
     by_region[map.nodes(static_cast<int>(id)).region()].push_back(id);
   }
-  // An origin of 0.6.0 would take a member without a vote to be down.
-  if (by_region.size() >= fewest_to_lose_one && all_nodes_have(map, feature::stated_features)) {
+  if (by_region.size() >= fewest_to_lose_one) {
     const auto half = std::ranges::find_if(
         by_region, [&](const auto& region) { return 2 * region.second.size() == started.size(); });
     if (half != by_region.end()) {

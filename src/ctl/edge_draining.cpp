@@ -126,16 +126,8 @@ std::uint64_t maintenance::drain_for_restart(name_list& machines) {
     }
   }
   drained_epoch_ = map.at("epoch");
-  try {
-    std::erase_if(machines,
-                  [&](const std::string& name) { return !send_unless_overtaken(name, "drain-for-restart"); });
-  } catch (const refusal& refused) {
-    if (refused.status != 404) {
-      throw;
-    }
-    send_command(machines, "drain");                         // origins of 0.4.0 know no other kind
-    drained_epoch_ = ask("GET", "/v1/cluster").at("epoch");  // its undoing must follow it
-  }
+  std::erase_if(machines,
+                [&](const std::string& name) { return !send_unless_overtaken(name, "drain-for-restart"); });
   name_list needed;
   for (const util::json& entry : await_moves(machines, silent_machines::awaited)) {
     if (entry.at("stranded") == "needed") {

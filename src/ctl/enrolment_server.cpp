@@ -254,9 +254,8 @@ enrolment_server::answer enrolment_server::files_for(const cluster::settings_fil
 enrolment_server::answer enrolment_server::leave(const std::string& edge, const util::json& asked) {
   maintenance running(read_cluster_file(cluster_json_), {});
   if (!asked.value("force", false) && std::ranges::count(running.machines_in_state("removed"), edge) == 0) {
-    // A host of 0.6.0 names no `force`, and would take any answer for its removal.
     if (const std::uint64_t viewers = running.drain({edge}, maintenance::silent_machines::left);
-        viewers > 0 && asked.contains("force")) {
+        viewers > 0) {
       return {200, util::dump({{"viewers", viewers}})};
     }
   }

@@ -93,7 +93,7 @@ class maintenance {
   bool send_unless_overtaken(const std::string& machine, std::string_view what);
   /// Throws if this edge answers, and has older keys.
   void require_keys(const util::json& entry, std::uint32_t generation) const;
-  std::string etcd_blocker(const name_list& members, const util::json& status, millis within_ms);
+  static std::string etcd_blocker(const name_list& members, const util::json& status, millis within_ms);
   std::vector<util::json> entries(const name_list& machines);
   /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
   std::string drain_blocker(const name_list& machines, silent_machines silent, std::uint64_t& viewers);

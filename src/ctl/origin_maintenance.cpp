@@ -28,28 +28,15 @@ void mark_removed(const std::filesystem::path& settings, const std::string& orig
   }
 }
 
-http::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
-  const cluster::etcd_access etcd = cluster::load_node_settings(file.settings_file, member).etcd;
-  return {http::make_tls_client(etcd.ca_file, etcd.certificate_file, etcd.key_file)};
-}
-
 }  // namespace
 
 /// The origins are asked, since the members' ports may be closed to this machine.
 std::string maintenance::etcd_blocker(const name_list& members, const util::json& status, millis within_ms) {
   for (const std::string& name : members) {
-    if (!status.contains("etcd")) {  // origins that are about to be upgraded from 0.4.0 do not say
-      if (std::string blocker =
-              health_blocker(name, file_.node(name).url, "/health", etcd_client(file_, name));
-          !blocker.empty()) {
-        return fmt::format(
-            "{} at {}; origins of 0.4.0 do not report on it, so open that port to this machine", blocker,
-            file_.node(name).url);
-      }
-    } else if (std::ranges::none_of(status.at("etcd"), [&](const util::json& member) {
-                 return member.at("name") == name && member.at("state") == "ok" &&
-                        member.at("answered_ms_ago") <= within_ms;
-               })) {
+    if (std::ranges::none_of(status.at("etcd"), [&](const util::json& member) {
+          return member.at("name") == name && member.at("state") == "ok" &&
+                 member.at("answered_ms_ago") <= within_ms;
+        })) {
       return fmt::format("{} does not answer the origins", name);
     }
   }

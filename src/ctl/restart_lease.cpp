@@ -34,39 +34,16 @@ restart_lease::~restart_lease() {
 
 void restart_lease::confirm() {
   const std::scoped_lock held(lock_);
-  try {
-    if (!acquired_) {
-      acquire();
-    } else if (!write(options_.holder)) {
-      throw std::runtime_error(
-          "another 'touchline restart' took over while this one could not reach the origins");
-    }
-  } catch (const refusal& refused) {
-    if (refused.status != 404) {
-      throw;
-    }
-  }
-}
-
-util::json restart_lease::ask(std::string_view verb, const std::string& target, std::string_view body) const {
-  std::exception_ptr no_lease;
-  for (cluster_file left = origins_;;) {
-    try {
-      return request_cluster(left, verb, target, body);
-    } catch (const refusal& refused) {
-      std::erase_if(left.nodes, [&](const node_record& node) { return node.name == refused.node; });
-      if (refused.status != 404 || left.nodes.empty()) {
-        throw;
-      }
-      no_lease = std::current_exception();
-    } catch (const std::runtime_error&) {
-      std::rethrow_exception(no_lease && !acquired_ ? no_lease : std::current_exception());
-    }
+  if (!acquired_) {
+    acquire();
+  } else if (!write(options_.holder)) {
+    throw std::runtime_error(
+        "another 'touchline restart' took over while this one could not reach the origins");
   }
 }
 
 void restart_lease::acquire() {
-  util::json lease = ask("GET", route);
+  util::json lease = request_cluster(origins_, "GET", route);
   const auto is_anothers = [&] {
     const std::string holder = lease.at("holder");
     return !holder.empty() && holder != options_.holder;
@@ -77,7 +54,7 @@ void restart_lease::acquire() {
     const util::json first_seen = lease.at("version");
     while (lease.at("version") == first_seen && std::chrono::steady_clock::now() < lapsed) {
       std::this_thread::sleep_for(lease_poll_period);
-      lease = ask("GET", route);
+      lease = request_cluster(origins_, "GET", route);
     }
     if (is_anothers() && lease.at("version") != first_seen) {
       throw std::runtime_error(fmt::format("another 'touchline restart' is running, from {}; wait for it",
@@ -107,7 +84,8 @@ void restart_lease::renew_until(const std::stop_token& stop) {
 
 bool restart_lease::write(const std::string& holder) {
   for (;;) {
-    const util::json lease = ask("PUT", fmt::format("{}?after={}", route, version_), holder);
+    const util::json lease =
+        request_cluster(origins_, "PUT", fmt::format("{}?after={}", route, version_), holder);
     const bool written = lease.at("written");
     if (!written && lease.at("holder") != options_.holder) {
       return false;

@@ -1,8 +1,7 @@
 // Lets one `restart` run at a time, on whichever machines they are started.
 //
 // The holder writes its name at the origins again and again. Another takes the lease only after it has seen
-// no such write for a while, by its own clock. Origins of 0.4.0 keep no lease, so an upgrade takes it as soon
-// as it has restarted one.
+// no such write for a while, by its own clock.
 #pragma once
 
 #include <chrono>
@@ -35,10 +34,6 @@ class restart_lease {
   void confirm();
 
  private:
-  /// Passes over origins of 0.4.0. It throws their 404 if no other answers, but once the lease has been
-  /// acquired, only if there is no other.
-  [[nodiscard]] util::json ask(std::string_view verb, const std::string& target,
-                               std::string_view body = {}) const;
   void acquire();
   void renew_until(const std::stop_token& stop);
   /// False if the lease is another's.

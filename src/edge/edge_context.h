@@ -3,7 +3,6 @@
 
 #include "auth/credentials.h"
 #include "cluster/cluster_clock.h"
-#include "cluster/features.h"
 #include "cluster/map_view.h"
 #include "cluster/peer_health.h"
 #include "edge/delivery/viewer_table.h"
@@ -38,8 +37,6 @@ struct edge_context {
   rendition_cap& renditions;
   screen_limit& screens;
   cdn_overflow& cdn;
-
-  [[nodiscard]] bool all_nodes_have(cluster::feature wanted) const { return view.all_nodes_have(wanted); }
 };
 
 /// A request under a session's URL whose token has been checked.

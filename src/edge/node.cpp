@@ -69,7 +69,8 @@ link_rates rates_of(const cluster::node_settings& settings) {
 class node final : viewer_link {
  public:
   explicit node(const cluster::node_context& context)
-      : rates_(rates_of(context.settings)),
+      : peers_(context.peers),
+        rates_(rates_of(context.settings)),
         stolen_time_reader_(context.loop),
         server_(context.loop, server_options(context.settings, context.time),
                 [this, &secrets = context.settings.secrets](const http::request& request,
@@ -286,12 +287,13 @@ class node final : viewer_link {
             .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0,
             .healthy = problem().empty(),
             .cluster_ms = edge_.time.now_ms(),
-            .current_for_ms = feed_->current_for_ms(),
             .census = take_census(edge_.viewers, mirror_, edge_.clock.now_ms()),
             .shared = edge_.screens.report(),
-            .matches = core_.stats().playback().by_match(edge_)};
+            .matches = core_.stats().playback().by_match(edge_),
+            .foreign_peers = peers_.foreign_peers()};
   }
 
+  const rpc::transport& peers_;
   millis feed_lag_ms_ = 0;
   link_rates rates_;
   io::stolen_time stolen_;

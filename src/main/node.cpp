@@ -7,7 +7,6 @@
 #include "backup/restore_backup.h"
 #include "cluster/config/key_reloader.h"
 #include "cluster/data_folder.h"
-#include "cluster/features.h"
 #include "cluster/link_policy.h"
 #include "cluster/map_check.h"
 #include "cluster/node_context.h"
@@ -49,9 +48,6 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
   options.admits = [&view](node_id peer) { return cluster::is_admitted(view, peer); };
   options.may_send = [&view](node_id peer, rpc::channel on) { return cluster::may_send(view, peer, on); };
   options.store = settings.owner.store;
-  options.features = cluster::release_features;
-  options.unstated_features = cluster::unstated_features;
-  options.required_features = [&view] { return view.map().feature_floor(); };
   options.address_of = [&view](node_id peer) {
     return view.knows(peer) ? std::optional(view.node(peer).peer_address()) : std::nullopt;
   };

@@ -1,5 +1,4 @@
 // `touchline rights`.
-#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "main/command.h"
@@ -28,30 +27,12 @@ std::string rights_in_words(const util::json& rule) {
                      rule.contains("unknown") ? ", and by viewers whose country is not known" : "");
 }
 
-/// It always says what becomes of unknown countries, which an origin of 0.6.0 refuses. That lets them in.
-util::json set_denial(const rights_options& options) {
-  util::json rule{{"deny", options.denied}, {"unknown", options.allows_unknown ? "allow" : "deny"}};
-  try {
-    return options.match.change("PUT", "/rights", util::dump(rule));
-  } catch (const ctl::refusal& refused) {
-    const std::string cause = refused.what();
-    if (!absl::StrContains(cause, "Send one list") && !absl::StrContains(cause, "needs a release")) {
-      throw;
-    }
-    if (!options.allows_unknown) {
-      throw std::runtime_error(
-          "no rule was set: to keep out viewers whose country is not known, every node needs release 0.7.0. "
-          "Finish the upgrade, or add --allow-unknown");
-    }
-  }
-  rule.erase("unknown");
-  return options.match.change("PUT", "/rights", util::dump(rule));
-}
-
 int run(const rights_options& options) {
   util::json rule;
   if (!options.denied.empty()) {
-    rule = set_denial(options);
+    rule = options.match.change(
+        "PUT", "/rights",
+        util::dump({{"deny", options.denied}, {"unknown", options.allows_unknown ? "allow" : "deny"}}));
   } else if (options.allowed.empty() && !options.everywhere) {
     rule = options.match.read("/rights");
   } else {

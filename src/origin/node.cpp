@@ -71,8 +71,7 @@ class node {
         publishing_(context.loop, context.time, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(checkpoint_worker_), onto(verifiers_)},
-                    {.edges_retime = [this] { return status_.edges_retime(); },
-                     .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); },
+                    {.check_wrapping_keys = [this] { return status_.check_wrapping_keys(); },
                      .content_keys = &content_keys_,
                      .ad_encoder = onto(ad_encoder_),
                      .delivery = [this](match_id match) { return delivery_of(match); },
@@ -84,23 +83,22 @@ class node {
                   onto(archive_uploaders_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
-        witness_(context, etcd_, shipper_, *ledger_,
-                 [this](node_id edge) { return shipper_.last_heard_ms(edge).has_value(); }),
+        witness_(context, etcd_, shipper_, *ledger_),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
         finalizer_(context.loop, context.time, publishing_.feed(), publishing_.requests(), *ledger_),
         goals_(context.loop, publishing_.feed(), publishing_.requests(), ledger_->impressions()),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
-        status_(context.loop, context.time, context.view, shipper_, status_facts(context.settings.secrets)),
+        status_(context.loop, context.time, context.view, shipper_, status_facts(context)),
         key_state_(context.loop, context.view.self(), etcd_, status_),
         map_(
             context, etcd_, shipper_,
             [this](cluster::cluster_map& next) {
-              const bool raised = status_.raise_floor(next);
-              return ledger_->revise(next) || raised;
+              const bool recorded = status_.record_wrapping_keys(next);
+              return ledger_->revise(next) || recorded;
             },
             [this](shard_id shard, node_id machine) { return ledger_->is_intact(shard, machine); },
-            [this](cluster::feature wanted) { return status_.check(wanted); }),
+            [this] { return status_.hears_most_origins(); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
         backups_(context.settings, etcd_, publishing_.feed(), archive_.store(), context.view.pages()),
         sign_in_(context),
@@ -185,8 +183,8 @@ class node {
                     });
   }
 
-  admin::origin_facts status_facts(cluster::keys& keys) {
-    return {.keys = keys,
+  admin::origin_facts status_facts(const cluster::node_context& context) {
+    return {.keys = context.settings.secrets,
             .problem = [this] { return problem(); },
             .disk_failing = [this] { return publishing_.disk_failing(); },
             .etcd_members = etcd_.members(),
@@ -198,7 +196,8 @@ class node {
                   shipper_.report_to_origins(cluster::topic::status, std::move(bytes));
                 },
             .round_trip_ms = [this] { return shipper_.origin_round_trip_ms(); },
-            .video_problems = [this] { return video_problems(); }};
+            .video_problems = [this] { return video_problems(); },
+            .foreign_peers = [&peers = context.peers] { return peers.foreign_peers(); }};
   }
 
   [[nodiscard]] std::vector<std::string> video_problems() const {

@@ -21,7 +21,7 @@ class goals_note final : public operation {
     model::catalogue& choices = *head.mutable_info()->mutable_choices();
     if (!packages::note_goals_met_in_replay(choices, counted_)) {
       answer({});
-    } else if (may_use(cluster::feature::stated_features)) {  // an edge of 0.6.0 would misread later sessions
+    } else {
       choices.set_revision(choices.revision() + 1);
       commit(match.id(), replace_head(match, head), {});
     }

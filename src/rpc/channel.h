@@ -55,7 +55,7 @@ constexpr std::array channels = std::to_array<channel_info>({
     {channel::archive_bulk, "archive_bulk", lane::bulk},
 });
 
-/// Its index in `channels`, or their number for one that this version does not know.
+/// Its index in `channels`, or their number for one that does not exist.
 constexpr std::size_t rank_of(channel on) {
   return static_cast<std::size_t>(std::ranges::find(channels, on, &channel_info::id) - channels.begin());
 }

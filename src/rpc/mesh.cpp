@@ -13,6 +13,8 @@ namespace touchline::rpc {
 namespace {
 
 constexpr millis sweep_period_ms = 1000;
+/// Longer than the pause between a peer's dials.
+constexpr millis foreign_memory_ms = 20'000;
 
 constexpr std::size_t max_inbound = 1024;
 constexpr std::size_t max_shared_bulk_bytes = std::size_t{96} << 10;
@@ -77,6 +79,14 @@ class mesh final : public transport, public mesh_connection::observer {
   [[nodiscard]] std::uint64_t losses(node_id peer) const override {
     const auto found = context_.losses.find(peer);
     return found == context_.losses.end() ? 0 : found->second;
+  }
+
+  [[nodiscard]] peer_protocols foreign_peers() const override {
+    peer_protocols all;
+    for (const auto& [peer, heard] : context_.foreign) {
+      all[peer] = heard.protocol;
+    }
+    return all;
   }
 
  private:
@@ -181,6 +191,9 @@ class mesh final : public transport, public mesh_connection::observer {
            context_.owner.now_ms() - inbound_.front().since_ms > context_.options.handshake_timeout_ms) {
       reject(inbound_.begin(), "no hello in time");
     }
+    absl::erase_if(context_.foreign, [this](const auto& each) {
+      return context_.owner.now_ms() - each.second.at_ms > foreign_memory_ms;
+    });
     std::size_t open = 0;
     for (auto next = links_.begin(); next != links_.end();) {
       const auto link = next++;

@@ -8,6 +8,7 @@
 
 #include "io/loop.h"
 #include "rpc/link_keys.h"
+#include "rpc/protocol.h"
 #include "rpc/transport.h"
 #include "util/bytes.h"
 
@@ -34,10 +35,7 @@ struct mesh_options {
   /// Only nodes of one store exchange messages. `on_hello` hears every peer's, whichever it is.
   std::uint64_t store = 0;
   std::function<void(node_id, std::uint64_t store)> on_hello = [](node_id, std::uint64_t) {};
-  /// One bit for each feature of this node's release. A peer that lacks a required one gets no link.
-  std::uint64_t features = 0;
-  std::uint64_t unstated_features = 0;  // those of a peer whose hello names none
-  std::function<std::uint64_t()> required_features = [] { return 0; };
+  std::uint16_t protocol = protocol_number;
   /// Long, since giving up on a busy peer and starting again only makes it busier.
   millis handshake_timeout_ms = 30'000;
 };

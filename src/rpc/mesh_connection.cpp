@@ -23,9 +23,7 @@ constexpr int interactive_priority = 6;  // TC_PRIO_INTERACTIVE, the highest tha
 std::optional<hello> hello::parse(std::uint8_t kind, std::string_view bytes, node_id self) {
   hello parsed;
   bytes.copy(reinterpret_cast<char*>(&parsed), sizeof parsed);
-  if (kind != hello_kind || bytes.size() < offsetof(hello, features) || parsed.version != wire_version ||
-      parsed.on > lane::bulk) {
-    log::warn("peer speaks another wire version", {{"theirs", +parsed.version}, {"ours", wire_version}});
+  if (kind != hello_kind || bytes.size() < offsetof(hello, incarnation) || parsed.on > lane::bulk) {
     return std::nullopt;
   }
   if (parsed.to != self) {

@@ -16,24 +16,23 @@
 
 namespace touchline::rpc {
 
-constexpr std::uint16_t wire_version = 1;
 constexpr std::uint8_t hello_kind = 0;
 constexpr std::uint8_t call_back_kind = 254;  // a hello that refuses the call, and says who will call back
 constexpr std::uint8_t goodbye_kind = 255;
 
+/// Its first four fields are the same in every protocol, so that a refusal can name the peer.
 struct hello {
-  boost::endian::big_uint16_t version = wire_version;
+  boost::endian::big_uint16_t protocol = 0;
   lane on = lane::control;
   boost::endian::big_uint32_t from = 0;
   boost::endian::big_uint32_t to = 0;
   boost::endian::big_uint64_t incarnation = 0;  // random for each process
   boost::endian::big_uint64_t serial = 0;       // rises with each hello of that process
   boost::endian::big_uint64_t store = 0;
-  boost::endian::big_uint64_t features = 0;  // a hello of release 0.6.0 or earlier ends before this
-  boost::endian::big_uint64_t address = 0;   // see mesh_options::own_address
+  boost::endian::big_uint64_t address = 0;  // see mesh_options::own_address
 
   [[nodiscard]] std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
-  /// Nothing unless the frame is a hello of this version, meant for `self`.
+  /// Nothing unless the frame is a hello, of any protocol, that is meant for `self`.
   static std::optional<hello> parse(std::uint8_t kind, std::string_view bytes, node_id self);
 };
 

@@ -16,7 +16,6 @@ constexpr millis backoff_step_ms = 200;
 constexpr millis max_backoff_ms = 1000;
 constexpr millis max_waiting_ms = 2000;
 constexpr millis max_idle_ms = 60'000;
-constexpr const char* outdated = "its release is older than the cluster's; upgrade it";
 constexpr const char* moved = "it has moved to another address";
 
 void drop(std::shared_ptr<mesh_connection>& connection) {
@@ -38,9 +37,7 @@ mesh_link::mesh_link(mesh_context& mesh, node_id peer, lane on)
 
 bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) {
   last_used_ms_ = mesh_.owner.now_ms();
-  if (open_ && is_outdated(peer_hello_)) {
-    fail(outdated, backoff_ms());
-  } else if (open_ && may_be_old_host(peer_hello_)) {
+  if (open_ && may_be_old_host(peer_hello_)) {
     fail(moved, 0);
   }
   const std::size_t size = total_size(parts);
@@ -192,33 +189,32 @@ void mesh_link::wait_for_slow_peer() {
 }
 
 void mesh_link::send_hello(mesh_connection& to, std::uint8_t kind) {
-  const hello ours{.on = lane_,
+  const hello ours{.protocol = mesh_.options.protocol,
+                   .on = lane_,
                    .from = mesh_.options.self,
                    .to = peer_,
                    .incarnation = mesh_.incarnation,
                    .serial = ++mesh_.hellos_sent,
                    .store = mesh_.options.store,
-                   .features = mesh_.options.features,
                    .address = mesh_.options.own_address};
   to.send(kind, {ours.bytes()});
 }
 
-std::string mesh_link::refusal_of(const hello& theirs) const {
-  if (is_outdated(theirs)) {
-    log::warn("peer refused", {{"peer", peer_}, {"cause", outdated}});
-    return outdated;
+std::string mesh_link::refusal_of(const hello& theirs) {
+  if (theirs.protocol != mesh_.options.protocol) {
+    if (mesh_.foreign.insert_or_assign(peer_, foreign_hello{theirs.protocol, mesh_.owner.now_ms()}).second) {
+      log::warn("peer refused, since it speaks another protocol; upgrade all nodes together",
+                {{"peer", peer_}, {"theirs", +theirs.protocol}, {"ours", mesh_.options.protocol}});
+    }
+    return "it speaks another protocol";
   }
+  mesh_.foreign.erase(peer_);
   mesh_.options.on_hello(peer_, theirs.store);
   return theirs.store == mesh_.options.store ? "" : "it is in another store, or in none yet";
 }
 
-bool mesh_link::is_outdated(const hello& theirs) const {
-  const std::uint64_t features = theirs.features != 0 ? +theirs.features : mesh_.options.unstated_features;
-  return (mesh_.options.required_features() & ~features) != 0;
-}
-
 bool mesh_link::may_be_old_host(const hello& theirs) const {
-  return mesh_.options.has_left(peer_, theirs.address) &&
+  return theirs.protocol == mesh_.options.protocol && mesh_.options.has_left(peer_, theirs.address) &&
          (theirs.incarnation != answered_incarnation_ || mesh_.options.has_left(peer_, answered_address_));
 }
 
@@ -231,9 +227,7 @@ void mesh_link::call_back(mesh_connection& refused) {
 bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
                       const std::string& mesh_key_id) {
   if (!refusal_of(theirs).empty()) {
-    if (!is_outdated(theirs)) {
-      send_hello(*connection);  // so that the peer learns our store
-    }
+    send_hello(*connection);  // so that the peer learns our protocol and store
     return false;
   }
   const bool abandoned = theirs.incarnation == peer_hello_.incarnation && theirs.serial < peer_hello_.serial;

@@ -22,6 +22,11 @@
 
 namespace touchline::rpc {
 
+struct foreign_hello {
+  std::uint16_t protocol = 0;
+  millis at_ms = 0;
+};
+
 /// What the links of one node share.
 struct mesh_context {
   io::loop& owner;
@@ -34,6 +39,7 @@ struct mesh_context {
   std::array<std::function<void(node_id)>, channels.size()> drain_handlers;  // by rank
   absl::flat_hash_set<node_id> unreachable;
   absl::flat_hash_map<node_id, std::uint64_t> losses;
+  absl::flat_hash_map<node_id, foreign_hello> foreign;
   mesh_metrics metrics;
 };
 
@@ -76,8 +82,7 @@ class mesh_link final : public mesh_connection::observer {
   void mark_unreachable(const std::string& cause);
   void send_hello(mesh_connection& to, std::uint8_t kind = hello_kind);
   /// Empty if the two nodes may exchange messages.
-  [[nodiscard]] std::string refusal_of(const hello& theirs) const;
-  [[nodiscard]] bool is_outdated(const hello& theirs) const;
+  [[nodiscard]] std::string refusal_of(const hello& theirs);
   void establish(std::shared_ptr<mesh_connection> connection, const hello& theirs);
   void fail(const std::string& cause, millis retry_ms);
   [[nodiscard]] millis backoff_ms() const;

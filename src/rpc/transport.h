@@ -14,6 +14,8 @@
 
 namespace touchline::rpc {
 
+using peer_protocols = std::map<node_id, std::uint16_t>;
+
 class transport {
  public:
   /// The bytes are valid during the call only.
@@ -50,6 +52,8 @@ class transport {
   [[nodiscard]] virtual bool receiving_from(node_id /*peer*/, channel on) const { return receiving(on); }
   /// Changes whenever a message to or from the peer may have been lost.
   [[nodiscard]] virtual std::uint64_t losses(node_id peer) const = 0;
+  /// Those that were lately refused for their protocol's number (protocol.h).
+  [[nodiscard]] virtual peer_protocols foreign_peers() const { return {}; }
   retry_budget& retry_budget_of(node_id peer) { return retry_budgets_[peer]; }
   /// Backpressure: a sender that can wait, or can send elsewhere, should.
   [[nodiscard]] bool congested(node_id peer, channel on) const {

@@ -23,11 +23,6 @@ namespace {
 
 constexpr millis upkeep_ms = 100;
 
-/// A node of 0.6.0, which states no features, neither makes nor keeps announcements of receipts.
-std::function<bool()> announces(const cluster::map_view& view) {
-  return [&view] { return view.all_nodes_have(cluster::feature::stated_features); };
-}
-
 class edge_sessions_impl final : public edge_sessions {
  public:
   edge_sessions_impl(const session_context& context, cluster::gossip& gossip,
@@ -40,9 +35,9 @@ class edge_sessions_impl final : public edge_sessions {
         relay_(context.clock, channel_, shards_, context.view),
         deliveries_(context.clock, quorum_, context.random),
         leases_(context.clock, context.view.self(), quorum_, relay_, deliveries_, context.counts_deliveries,
-                context.segment_ms, announces(context.view)),
+                context.segment_ms),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
-        client_(delegated_, announces(context.view)),
+        client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
         random_(context.random),
         replicas_(closing_final_matches(context), shards_, channel_, quorum_, *disk_, limits),

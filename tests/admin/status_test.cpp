@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/origin_status.h"
+#include "cluster/stored_map.h"
 #include "overlay/input/event_register.h"
 #include "overlay/state.pb.h"
 #include "support/fake_world.h"
@@ -101,6 +102,7 @@ class Status : public ::testing::Test {
   cluster::keys edge_keys;
   bool origin_disk_failing = false;
   millis origins_apart_ms = 0;
+  rpc::peer_protocols foreign;
   std::vector<etcd_member> members;
   std::function<void(const std::string&)> to_other_origin = [](const std::string&) {};
   origin_status origin{world[2],
@@ -115,7 +117,8 @@ class Status : public ::testing::Test {
                         .matches = [this] { return matches; },
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
                         .report_to_origins = [this](const std::string& bytes) { to_other_origin(bytes); },
-                        .round_trip_ms = [this] { return origins_apart_ms; }}};
+                        .round_trip_ms = [this] { return origins_apart_ms; },
+                        .foreign_peers = [this] { return foreign; }}};
   cluster::map_view edge_view{0, two_sites()};
   edge_status edge{world[0], link, edge_view, edge_keys, [this] { return figures; }};
 };
@@ -130,12 +133,31 @@ TEST_F(Status, SaysWhenTheOriginsAreFurtherApartThanTheSettingsSay) {
   EXPECT_TRUE(says_so());
 }
 
-class FeatureFloor : public Status {
+TEST_F(Status, NamesANodeOfAnotherProtocol) {
+  foreign = {{0, 1}};
+  EXPECT_THAT(snapshot().at("problems").dump(), HasSubstr("a-m0 speaks protocol 1 and is refused"));
+  EXPECT_EQ(snapshot().at("protocol"), rpc::protocol_number);
+}
+
+TEST(StoredMap, OpensThoseOfEarlierProtocolsAndNotOfLaterOnes) {
+  cluster::cluster_map map;
+  map.set_requirements(0x1fff);  // as release 0.7.0 left it
+  ASSERT_TRUE(cluster::parse_stored('\0' + map.SerializeAsString(), map));
+  EXPECT_FALSE(cluster::has_own_protocol(map));
+  cluster::set_own_protocol(map);
+  EXPECT_EQ(map.requirements(),
+            cluster::requirement_of(rpc::protocol_number) | cluster::wrapping_keys_required);
+  EXPECT_TRUE(cluster::parse_stored(map.SerializeAsString(), map));
+  map.set_requirements(cluster::requirement_of(rpc::protocol_number + 1));
+  EXPECT_FALSE(cluster::parse_stored(map.SerializeAsString(), map));
+}
+
+class WrappingKeys : public Status {
  protected:
-  FeatureFloor() {
+  WrappingKeys() {
     origin_keys.wrapping_keys = edge_keys.wrapping_keys = {"key"};
     for (auto& [id, report] : others) {
-      report.set_features(cluster::release_features);
+      report.set_has_wrapping_keys(true);
     }
   }
 
@@ -143,38 +165,22 @@ class FeatureFloor : public Status {
     run_with_all(seconds);
     cluster::cluster_map next = view.map();
     next.set_epoch(next.epoch() + 1);
-    if (origin.raise_floor(next)) {
+    if (origin.record_wrapping_keys(next)) {
       view.adopt(next);
     }
   }
-  [[nodiscard]] cluster::feature_refusal refusal() const {
-    return origin.check(cluster::feature::protection);
-  }
+  [[nodiscard]] touchline::refusal refusal() const { return origin.check_wrapping_keys(); }
 };
 
-TEST_F(FeatureFloor, KnowsWhileAnEdgeThatCannotRetimeMayServe) {
-  others[1].clear_features();
-  govern(2);
-  EXPECT_FALSE(origin.edges_retime());
-  others.erase(1);
-  govern(10);
-  change_state(1, cluster::dead);
-  govern(1);
-  EXPECT_FALSE(origin.edges_retime()) << "it may only be frozen";
-  change_state(1, cluster::removed);
-  govern(1);
-  EXPECT_TRUE(origin.edges_retime());
-}
-
-TEST_F(FeatureFloor, RefusesAFeatureUntilEveryNodeHasReportedIt) {
+TEST_F(WrappingKeys, ProtectionIsRefusedUntilEveryNodeHasReportedThem) {
   govern(0);
   EXPECT_EQ(refusal().status, 503);
-  others[3].clear_features();
+  others[3].set_has_wrapping_keys(false);
   govern(2);
   EXPECT_EQ(refusal().status, 409);
-  others[3].set_features(cluster::release_features);
+  others[3].set_has_wrapping_keys(true);
   run_with_all(1);
-  EXPECT_EQ(refusal().status, 503) << "until the floor is stored, an older node could still come in";
+  EXPECT_EQ(refusal().status, 503) << "until the map records it";
   govern(1);
   EXPECT_FALSE(refusal()) << refusal().text;
 
@@ -185,58 +191,33 @@ TEST_F(FeatureFloor, RefusesAFeatureUntilEveryNodeHasReportedIt) {
   EXPECT_TRUE(refusal()) << "it may only be frozen";
   change_state(0, cluster::removed);
   EXPECT_FALSE(refusal());
-  EXPECT_EQ(view.map().feature_floor(), cluster::release_features);
+  EXPECT_EQ(view.map().requirements(), cluster::wrapping_keys_required);
 }
 
-TEST_F(FeatureFloor, AnOriginThatHasHeardNobodyGoesByTheStoredFloor) {
+TEST_F(WrappingKeys, AnOriginThatHasHeardNobodyGoesByTheMap) {
   cluster::cluster_map stored = view.map();
   stored.set_epoch(1);
-  stored.set_feature_floor(cluster::release_features);
+  stored.set_requirements(cluster::wrapping_keys_required);
   view.adopt(stored);
   EXPECT_FALSE(refusal()) << refusal().text;
 }
 
-TEST_F(FeatureFloor, RisesWithoutADeadEdgeOrASilentOrigin) {
+TEST_F(WrappingKeys, AreRecordedWithoutADeadEdgeOrASilentOrigin) {
   others.clear();
   govern(25);
   EXPECT_TRUE(refusal());
   change_state(1, cluster::dead);
   govern(1);
   EXPECT_FALSE(refusal()) << refusal().text;
-  EXPECT_EQ(view.map().feature_floor(), cluster::unstated_features) << "that origin may not be upgraded";
 }
 
-TEST_F(FeatureFloor, AnEdgeGoesByTheWordOfOriginsThatStoreNone) {
-  link.connected = false;
-  figures.current_for_ms = 4000;
-  world.run_for(1500);
-  EXPECT_FALSE(edge_view.all_nodes_have(cluster::feature::territories)) << "those of 0.5.0 say nothing";
-  link.connected = true;
-  status_report said;
-  said.set_common_features(cluster::unstated_features);
-  link.announce(cluster::topic::keys, said.SerializeAsString());
-  EXPECT_TRUE(edge_view.all_nodes_have(cluster::feature::territories));
-}
-
-TEST_F(FeatureFloor, AnOriginBelowItCannotReadTheStoredMap) {
-  cluster::cluster_map map = view.map();
-  cluster::cluster_map read;
-  map.set_feature_floor(cluster::unstated_features);
-  EXPECT_TRUE(read.ParseFromString(cluster::stored_form(map)));
-  map.set_feature_floor(cluster::release_features);
-  EXPECT_FALSE(read.ParseFromString(cluster::stored_form(map)));
-  EXPECT_TRUE(cluster::parse_stored(cluster::stored_form(map), read));
-  map.set_feature_floor(bit_of(cluster::feature::count));
-  EXPECT_FALSE(cluster::parse_stored(cluster::stored_form(map), read));
-}
-
-TEST_F(FeatureFloor, StandsStillWhileMostEdgesAreAway) {
+TEST_F(WrappingKeys, AreNotRecordedWhileMostEdgesAreAway) {
   link.connected = false;
   others.erase(1);
   change_state(0, cluster::dead);
   change_state(1, cluster::dead);
   govern(25);
-  EXPECT_FALSE(view.map().has_feature_floor());
+  EXPECT_EQ(view.map().requirements(), 0U);
 }
 
 TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
@@ -592,14 +573,6 @@ TEST_F(Status, WordOfTheKeysThatLayUnreadInAFrozenEdgeRenewsNothing) {
   figures.cluster_ms = 1'060'000;
   link.to_edge.at(cluster::topic::keys)(2, said.SerializeAsString());
   EXPECT_FALSE(edge_takes("old"));
-}
-
-TEST_F(Status, AnEdgeTakesTokensBesideOriginsThatSayNothingOfKeys) {
-  edge_keys = {.operator_token = {{util::sha256("token")}}};
-  link.connected = false;
-  figures.current_for_ms = 4000;
-  run_with_all(1);
-  EXPECT_TRUE(edge_takes("token"));
 }
 
 TEST_F(Status, EdgesThatAreCutOffTogetherDoNotVouchForEachOthersKeys) {

@@ -21,19 +21,11 @@ struct sent_cue {
   std::uint32_t id = 0;
 };
 
-/// 0.6.0 has one event where this release has a list, so protobuf merges them.
-void rewrite_as_old_origin(cue_schedule& schedule) {
-  while (schedule.events_size() > 1) {
-    schedule.mutable_events(0)->MergeFrom(schedule.events(1));
-    schedule.mutable_events()->DeleteSubrange(1, 1);
-  }
-}
-
 /// For each of ten segments of 2 s, the number of its break, or `!` where no ad fitted. The only ad lasts 3
 /// s.
 std::string play(const std::vector<sent_cue>& cues,
                  const std::function<void(model::advertising&, segment_number)>& by_hand = {},
-                 millis lost_before_fifth_ms = 0, segment_number old_origin_writes_before = 0) {
+                 millis lost_before_fifth_ms = 0) {
   model::catalogue choices;
   model::advertising& all = *choices.mutable_advertising();
   all.set_slots_per_segment(2);
@@ -57,9 +49,6 @@ std::string play(const std::vector<sent_cue>& cues,
         one.set_event_id(cue.id);
         one.set_notice_ms(one.time_ms());
       }
-    }
-    if (number == old_origin_writes_before) {
-      rewrite_as_old_origin(schedule);
     }
     const millis lost_ms = number == 4 ? lost_before_fifth_ms : 0;
     advance(schedule, 2000 + lost_ms);
@@ -110,24 +99,18 @@ TEST(cues, ads_within_a_break_do_not_end_it) {
             ".11111....");
 }
 
-TEST(cues, a_break_with_an_ad_within_it_keeps_its_return_during_an_upgrade) {
-  for (segment_number at = 1; at < 10; ++at) {
-    EXPECT_EQ(play({{0, start, 2000, 16'000, 0x22, 1},
-                    {1, start, 4000, 4000, 0x30, 2},
-                    {3, end, 8000, 0, 0x30, 2},
-                    {5, end, 12'000, 0, 0x22, 1}},
-                   {}, 0, at),
-              ".11111....")
-        << at;
-  }
+TEST(cues, a_break_with_an_ad_within_it_keeps_its_return) {
+  EXPECT_EQ(play({{0, start, 2000, 16'000, 0x22, 1},
+                  {1, start, 4000, 4000, 0x30, 2},
+                  {3, end, 8000, 0, 0x30, 2},
+                  {5, end, 12'000, 0, 0x22, 1}}),
+            ".11111....");
 }
 
-TEST(cues, an_ads_end_does_not_end_a_splice_insert_during_an_upgrade) {
-  const std::vector<sent_cue> sent{
-      {0, start, 2000, 10'000, 0, 1}, {1, start, 4000, 4000, 0x30, 2}, {3, end, 8000, 0, 0x30, 2}};
-  for (segment_number at = 0; at < 10; ++at) {
-    EXPECT_EQ(play(sent, {}, 0, at), ".11111....") << at;
-  }
+TEST(cues, an_ads_end_does_not_end_a_splice_insert) {
+  EXPECT_EQ(
+      play({{0, start, 2000, 10'000, 0, 1}, {1, start, 4000, 4000, 0x30, 2}, {3, end, 8000, 0, 0x30, 2}}),
+      ".11111....");
 }
 
 TEST(cues, breaks_can_follow_each_other_at_once) {

@@ -33,7 +33,7 @@ operators_word operators(cluster::revocation_backup list = {}) {
 
 /// The map of the restored store, ten epochs on.
 cluster::cluster_map restored(cluster::cluster_map map, const host& found) {
-  later_erasures later({{origin::map_key, cluster::stored_form(map)}}, found.word);
+  later_erasures later({{origin::map_key, map.SerializeAsString()}}, found.word);
   later.add(found.others);
   if (found.original) {
     cluster::node_entry listed;

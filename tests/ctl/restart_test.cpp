@@ -18,16 +18,12 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using util::json;
 
-enum class release : std::uint8_t { v0_4, current };
-
 class Restart : public ::testing::Test {
  protected:
-  void add_origin(release of) {
-    const http::http_server& server =
-        servers.emplace_back(loop, http::http_server_options{.listen = "127.0.0.1:0"},
-                             [this, of](const http::request& request, const http::response_handle& reply) {
-                               answer(of, request, reply);
-                             });
+  void add_origin() {
+    const http::http_server& server = servers.emplace_back(
+        loop, http::http_server_options{.listen = "127.0.0.1:0"},
+        [this](const http::request& request, const http::response_handle& reply) { answer(request, reply); });
     file.nodes.push_back({.name = fmt::format("origin{}", servers.size()),
                           .role = process_role::origin,
                           .url = fmt::format("http://127.0.0.1:{}", server.port())});
@@ -50,12 +46,10 @@ class Restart : public ::testing::Test {
         200, util::dump(
                  {{"epoch", commands.size()}, {"sites", json::array({{{"name", "s"}}})}, {"nodes", nodes}}));
   }
-  void answer(release of, const http::request& request, const http::response_handle& reply) {
+  void answer(const http::request& request, const http::response_handle& reply) {
     const std::string path(request.path);
     if (path.starts_with("/v1") && !request.header("Authorization").ends_with(token)) {
       reply.problem(401, "The token is wrong.");
-    } else if (of == release::v0_4 && (path == "/v1/restart" || path.ends_with("drain-for-restart"))) {
-      reply.problem(404, "There is no such route.");
     } else if (path == "/v1/status" && !commands.empty() && statuses_refused > 0) {
       --statuses_refused;
       reply.problem(503, "This origin cannot read etcd.");
@@ -71,9 +65,6 @@ class Restart : public ::testing::Test {
       reply.json(200, util::dump({{"holder", holder}, {"version", 1}, {"written", true}}));
     } else if (path == "/v1/cluster") {
       describe(reply);
-    } else if (of == release::v0_4 && request.verb == http::method::post &&
-               request.parameter("after") != std::to_string(commands.size())) {
-      reply.problem(409, "A later command has overtaken this one.");
     } else {
       if (request.verb == http::method::post) {
         commands.push_back(path.substr(path.find('/', std::string_view("/v1/cluster/").size()) + 1));
@@ -130,7 +121,7 @@ class Restart : public ::testing::Test {
 };
 
 TEST_F(Restart, WaitsThroughAMomentInWhichNoOriginAnswers) {
-  add_origin(release::current);
+  add_origin();
   statuses_refused = 2;
   restart([] {});
   EXPECT_EQ(statuses_refused, 0);
@@ -138,14 +129,14 @@ TEST_F(Restart, WaitsThroughAMomentInWhichNoOriginAnswers) {
 }
 
 TEST_F(Restart, RepeatsACommandThatNoOriginAnswers) {
-  add_origin(release::current);
+  add_origin();
   on_command = [this] { commands_refused = 1; };
   restart([] {});
   EXPECT_THAT(commands, ElementsAre("a/drain-for-restart", "a/undrain", "b/drain-for-restart", "b/undrain"));
 }
 
 TEST_F(Restart, PassesOverEdgesThatJoinOrLeaveMeanwhile) {
-  add_origin(release::current);
+  add_origin();
   on_command = [this] {
     edges = {"a", "b", "c"};
     of_a["state"] = "removed";
@@ -156,7 +147,7 @@ TEST_F(Restart, PassesOverEdgesThatJoinOrLeaveMeanwhile) {
 }
 
 TEST_F(Restart, PutsBackAnEdgeWhoseShardsCannotDoWithoutIt) {
-  add_origin(release::current);
+  add_origin();
   of_a = {{"shards", 8}, {"stranded", "needed"}};
   restart([] {});
   EXPECT_THAT(restarted, ElementsAre("origin1", "b"));
@@ -164,7 +155,7 @@ TEST_F(Restart, PutsBackAnEdgeWhoseShardsCannotDoWithoutIt) {
 }
 
 TEST_F(Restart, ASitesDrainTakesInAnEdgeThatJoinsMeanwhile) {
-  add_origin(release::current);
+  add_origin();
   of_a["site"] = "another";
   on_command = [this] { edges = {"a", "b", "c"}; };
   serve_during([&] { maintenance(file, {}).drain({"s"}); });
@@ -172,7 +163,7 @@ TEST_F(Restart, ASitesDrainTakesInAnEdgeThatJoinsMeanwhile) {
 }
 
 TEST_F(Restart, FollowsARotationOfTheOperatorsToken) {
-  add_origin(release::current);
+  add_origin();
   const testing::scratch_folder scratch;
   file.read_from = cluster_json_at(scratch.path());
   on_command = [this] {
@@ -183,7 +174,7 @@ TEST_F(Restart, FollowsARotationOfTheOperatorsToken) {
 }
 
 TEST_F(Restart, OneThatHasLostItsLeaseDrainsNothing) {
-  add_origin(release::current);
+  add_origin();
   const auto lost_after_the_origin = [this] {
     if (!restarted.empty()) {
       throw std::runtime_error("another took over");
@@ -194,28 +185,21 @@ TEST_F(Restart, OneThatHasLostItsLeaseDrainsNothing) {
   EXPECT_THAT(commands, IsEmpty());
 }
 
-TEST_F(Restart, ItDrainsThroughOriginsThatStayAtTheEarlierRelease) {
-  add_origin(release::v0_4);
-  restart([] {});
-  EXPECT_THAT(restarted, ElementsAre("origin1", "a", "b"));
-  EXPECT_THAT(commands, ElementsAre("a/drain", "a/undrain", "b/drain", "b/undrain"));
-}
-
 TEST_F(Restart, ItNeedsNoAddressOfAnEtcdMember) {
-  add_origin(release::current);
+  add_origin();
   file.nodes.push_back({.name = "etcd0", .role = process_role::etcd});
   EXPECT_NO_THROW(serve_during([&] { maintenance(file, {.timeout_ms = 0}).await_origin_hosts(); }));
 }
 
 TEST_F(Restart, ADrainWaitsUntilTheMachineHasStoredItsDeliveries) {
-  add_origin(release::current);
+  add_origin();
   reports_with_deliveries = 5;
   serve_during([&] { maintenance(file, {}).drain({"a"}); });
   EXPECT_EQ(reports_with_deliveries, 0);
 }
 
 TEST_F(Restart, ADrainFailsIfTheMachineCannotStoreItsDeliveries) {
-  add_origin(release::current);
+  add_origin();
   reports_with_deliveries = 1'000'000;
   EXPECT_THAT(
       [&] { serve_during([&] { maintenance(file, {.timeout_ms = 0, .for_viewers_ms = 0}).drain({"a"}); }); },
@@ -223,8 +207,8 @@ TEST_F(Restart, ADrainFailsIfTheMachineCannotStoreItsDeliveries) {
 }
 
 TEST_F(Restart, ADrainCallsASilentMachineSafeOnlyIfItHasStopped) {
-  add_origin(release::current);
-  add_origin(release::current);
+  add_origin();
+  add_origin();
   silent_at = file.nodes.back().url;
   file.nodes.pop_back();
   const auto drain = [&] { serve_during([&] { maintenance(file, {}).drain({"a"}); }); };
@@ -237,11 +221,9 @@ TEST_F(Restart, ADrainCallsASilentMachineSafeOnlyIfItHasStopped) {
   EXPECT_NO_THROW(drain());
 }
 
-TEST_F(Restart, TheLeaseIsTakenAtWhicheverOriginKeepsOne) {
+TEST_F(Restart, TheLeaseIsTakenAndGivenBack) {
   std::optional<restart_lease> lease;
-  add_origin(release::v0_4);
-  serve_during([&] { restart_lease(file, {.holder = "first"}).confirm(); });
-  add_origin(release::current);
+  add_origin();
   serve_during([&] { lease.emplace(file, restart_lease::options{.holder = "second"}); });
   EXPECT_EQ(holder, "second");
   serve_during([&] { lease.reset(); });

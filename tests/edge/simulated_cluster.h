@@ -2,7 +2,6 @@
 // their totals, and one match. All that the edges send to viewers passes one queue, unless each has a link.
 #pragma once
 
-#include "cluster/features.h"
 #include "edge/queued_transport.h"
 #include "edge/routes/join_handler.h"
 #include "edge/simulated_edge.h"
@@ -152,7 +151,6 @@ class simulated_cluster final : cluster::broadcaster {
       plan_one_shard_each(map, layout.sites * layout.machines, layout.machines);
     }
     map.set_epoch(1);
-    map.set_feature_floor(cluster::release_features);
     return map;
   }
 

@@ -115,24 +115,6 @@ TEST_F(OldVideo, StaysOffTheFeedsChannelsThoughTheMatchHasNoArchive) {
   servers.world.filter = nullptr;
 }
 
-using ViewerLookups = Blackout;
-
-TEST_F(ViewerLookups, AreRefusedWhileAReplicaMayNotKnowThem) {
-  const auto find = [this] {
-    return ask(edge, {.verb = "POST",
-                      .target = "/v1/matches/final/members/find",
-                      .headers = std::string(whole_cluster::authorization),
-                      .body = R"({"sub":"ann"})"})
-        .status;
-  };
-  EXPECT_EQ(find(), 200);
-  cluster::cluster_map upgrading = servers.view_of(edge).map();
-  upgrading.set_epoch(upgrading.epoch() + 1);
-  upgrading.set_feature_floor(0);
-  servers.view_of(edge).adopt(upgrading);
-  EXPECT_EQ(find(), 409);
-}
-
 TEST_F(Blackout, AnEdgeWhoseMapWaitsForRevocationsServesNoRouteOfASession) {
   // The page comes to be named as any that an origin holds, but never reaches the edge.
   cluster::revocation_copy page;

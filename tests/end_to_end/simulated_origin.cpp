@@ -36,8 +36,7 @@ class simulated_origin final : public simulated_node {
         view_(context.view),
         publishing_(host_, context.time, host_, context.view, store, context.settings.data_dir,
                     workers_on(host_),
-                    {.edges_retime = [this] { return status_.edges_retime(); },
-                     .check_feature = [this](cluster::feature wanted) { return status_.check(wanted); }}),
+                    {.check_wrapping_keys = [this] { return status_.check_wrapping_keys(); }}),
         archive_(host_, host_, publishing_, archive_on(host_, context.settings)),
         shipper_(host_, host_, context.view, context.time, publishing_.feed()),
         ledger_(sessions::make_origin_sessions({host_, host_, context.view, context.time, world.random()},
@@ -50,8 +49,8 @@ class simulated_origin final : public simulated_node {
         controller_(
             host_, store, context.view, std::bind_front(&simulated_origin::silence_ms, this),
             [this](cluster::cluster_map& next) {
-              const bool raised = status_.raise_floor(next);
-              return ledger_->revise(next) || raised;
+              const bool recorded = status_.record_wrapping_keys(next);
+              return ledger_->revise(next) || recorded;
             },
             [] { return true; }),
         routes_(context.settings.secrets, publishing_.requests()) {}

@@ -27,14 +27,6 @@ TEST(Archive, KeepsTheWholeMatchWhileTheLiveStoreKeepsFiveMinutes) {
   }
 }
 
-TEST(Archive, IsRefusedUntilEveryNodeHasIt) {
-  three_origins rig;
-  rig.feature_refusal = {409, "an edge is old"};
-  model::catalogue choices;
-  choices.set_rewind_s(600);
-  EXPECT_EQ(rig.ask(0, create_match(rig.at(0), "cup", choices)).status, 409);
-}
-
 TEST(Archive, DropsPagesThatAreOlderThanViewersMayGo) {
   archived_origins rig(1, 400);
   rig.publish(290);

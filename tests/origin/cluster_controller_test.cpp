@@ -6,6 +6,8 @@
 
 #include "cluster/map_json.h"
 #include "cluster/revocations.h"
+#include "cluster/stored_map.h"
+#include "origin/etcd/store_locator.h"
 #include "support/fake_etcd.h"
 #include "support/fake_world.h"
 
@@ -62,7 +64,7 @@ class keeping_the_map : public ::testing::Test {
           ++plans;
           return next.shards().empty() && (next.add_shards()->add_replicas(3), true);
         },
-        [this] { return all_read_pages; });
+        [this] { return hears_most_origins; });
   }
   /// Restarts every origin on an earlier copy of etcd.
   void go_back_to(const testing::fake_etcd_data& copy) {
@@ -123,7 +125,7 @@ class keeping_the_map : public ::testing::Test {
   testing::fake_etcd_data data;
   std::map<node_id, millis> silent_since_ms;
   int plans = 0;
-  bool all_read_pages = true;
+  bool hears_most_origins = true;
   std::array<running, 3> origins;
 };
 
@@ -312,21 +314,32 @@ TEST_F(keeping_the_map, no_command_is_confirmed_that_the_newer_map_of_the_edges_
   EXPECT_TRUE(all_refuse(7));
 }
 
-TEST_F(keeping_the_map, revocations_leave_the_map_only_once_every_node_can_read_pages) {
+TEST_F(keeping_the_map, revocations_leave_the_map_for_pages) {
   world.run_for(1000);
-  all_read_pages = false;
   ASSERT_EQ(submit(revoking(1, 6000)), 200);
-  world.run_for(3000);
-  EXPECT_EQ(map().revocations_size(), 6000);
-  all_read_pages = true;
   world.run_for(3000);
   EXPECT_EQ(map().revocations_size(), 0);
   EXPECT_TRUE(all_refuse(6000));
 
-  all_read_pages = false;  // as when a node has not been heard since the origins started
   ASSERT_EQ(submit(revoking(10'000, 6000)), 200);
   world.run_for(3000);
   EXPECT_EQ(map().revocation_pages_size(), 2);
+}
+
+TEST_F(keeping_the_map, an_origin_that_was_upgraded_alone_leaves_the_map_to_the_others) {
+  world.run_for(1000);
+  cluster_map earlier = map();
+  earlier.set_requirements(0x1fff);  // as release 0.7.0 left it
+  testing::fake_etcd_data copy = data;
+  copy.keys.at(map_key).value = '\0' + earlier.SerializeAsString();
+  hears_most_origins = false;
+  go_back_to(copy);
+  silent_since_ms[4] = world.now_ms();
+  world.run_for(60'000);
+  EXPECT_EQ(data.writes, copy.writes);
+  hears_most_origins = true;
+  world.run_for(2000);
+  EXPECT_TRUE(cluster::has_own_protocol(map()));
 }
 
 TEST_F(keeping_the_map, origins_with_empty_disks_read_the_pages_from_etcd_and_put_back_those_that_it_lost) {

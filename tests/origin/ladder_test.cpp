@@ -398,20 +398,13 @@ TEST_F(LadderBetweenRegions, ALostSegmentOfAnyTrackMakesNoVideoTwoSecondsLate) {
   }
 }
 
-TEST_F(Ladder, AnInitThatStartsLateKeepsItsHashThroughAnUpgrade) {
+TEST_F(Ladder, AnInitThatStartsLateKeepsItsHashWhenItIsSentAgain) {
   encode({.streams = "B"}, 14);
-  plan.emplace(5000, [this] {
-    for (const auto& machine : rig.machines) {
-      cluster::cluster_map upgraded = machine.view->map();
-      upgraded.set_epoch(upgraded.epoch() + 1);
-      upgraded.set_feature_floor(cluster::keyless_features);
-      ASSERT_TRUE(machine.view->adopt(upgraded));
-    }
-  });
   upload_at(7990, [](const publish_queue& at) {
     return upload_init(at, "final", {"init_0.mp4"}, ladder_stream('B').init);
   });
-  EXPECT_EQ(play(), whole("B", 6));
+  EXPECT_EQ(play().at(0), "B0! B1! B2! B3! B4! B5! B6!") << "the stored init lacks the late start";
+  EXPECT_EQ(model::init_hash(rig.seal(0, 0), 0), model::init_hash(rig.seal(0, 6), 0));
   EXPECT_NEAR(sealed_ms(3), 8000, 200);
 }
 

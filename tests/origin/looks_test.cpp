@@ -85,10 +85,7 @@ TEST_F(looks, what_would_not_show_is_refused) {
     EXPECT_THAT(change(change_theme, body).text, HasSubstr(cause));
   }
   EXPECT_EQ(change(change_players, R"({"h9":"\uDBFF\uDFF0"})").status, 422);
-  feature_refusal = {409, "older"};
-  EXPECT_EQ(change(change_players, "{}").status, 409);
   EXPECT_FALSE(feed(1).match("cup")->video().info().choices().has_looks());
-  feature_refusal = {};
   EXPECT_EQ(change(change_theme, R"({"font":"Noto Sans"})").status, 200);
 }
 

@@ -122,16 +122,6 @@ TEST_F(named_events, the_desk_and_the_supplier_each_number_their_own_revisions) 
   EXPECT_EQ(last["score"]["home"], 1);
 }
 
-TEST_F(named_events, they_wait_for_every_node_to_be_upgraded_and_numbered_ones_do_not) {
-  feature_refusal = {409, "older"};
-  EXPECT_EQ(post(0, line("opta", 7, goal)).status, 409);
-  EXPECT_EQ(post(0, fmt::format(R"({{"seq":1,"time":{},{}}})", start_ms, goal)).status, 200);
-  feature_refusal = {};
-  EXPECT_EQ(post(0, line("opta", 7, goal)).status, 200);
-  EXPECT_EQ(listed(1)["events"].size(), 1U);
-  EXPECT_EQ(listed(1)["incomplete"], true);
-}
-
 TEST_F(named_events, a_long_log_is_read_in_pages) {
   std::string lines;
   for (int id = 0; id < 1500; ++id) {

@@ -85,17 +85,17 @@ class Protection : public ::testing::Test {
 };
 
 TEST_F(Protection, IsRefusedUntilEveryNodeHasIt) {
-  rig.feature_refusal = {409, "s1-m0 is old."};
+  rig.keys_refusal = {409, "s1-m0 is old."};
   EXPECT_EQ(create(R"({"scheme":"cbcs"})").text, "s1-m0 is old.");
   model::catalogue clear;
   clear.add_sponsors("aurora");
   EXPECT_EQ(rig.ask(0, create_match(rig.at(0), "clear", clear)).status, 201);
 
-  rig.feature_refusal = {503, "s1-m0 has not reported."};
+  rig.keys_refusal = {503, "s1-m0 has not reported."};
   EXPECT_EQ(create(R"({"scheme":"cbcs"})").text, "s1-m0 has not reported.");
   const auto waiting = rig.send(0, create_match(rig.at(0), "cup", catalogue(R"({"scheme":"cbcs"})").choices));
   rig.world.run_for(1000);
-  rig.feature_refusal = {};
+  rig.keys_refusal = {};
   EXPECT_EQ(rig.await(waiting).status, 201);
 }
 

@@ -113,13 +113,12 @@ class three_origins {
           });
         },
         [this](const std::string& url, const std::string& document) { return key_service(url, document); });
-    made.parts = std::make_unique<publishing>(
-        node, *made.time, node, *made.view, *made.etcd, folder(id),
-        publishing_workers{soon, soon, soon, soon, soon, verifier},
-        origin_services{.edges_retime = [this] { return edges_retime; },
-                        .check_feature = [this](cluster::feature) { return feature_refusal; },
-                        .content_keys = made.content_keys.get(),
-                        .busy_share = [this] { return busy_share; }});
+    made.parts =
+        std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
+                                     publishing_workers{soon, soon, soon, soon, soon, verifier},
+                                     origin_services{.check_wrapping_keys = [this] { return keys_refusal; },
+                                                     .content_keys = made.content_keys.get(),
+                                                     .busy_share = [this] { return busy_share; }});
   }
   void kill(node_id id) {
     world[id].kill();
@@ -221,11 +220,10 @@ class three_origins {
   testing::fake_etcd_data stored;
   origin_layout layout;
   std::vector<machine> machines;
-  bool edges_retime = true;
   millis verification_ms = 0;  // an origin does one at a time
   int verifications = 0;
   double busy_share = 0;
-  cluster::feature_refusal feature_refusal;
+  refusal keys_refusal;
   cluster::keys secrets{.wrapping_keys = {std::string(32, 'w')}};
   key_service_call key_service;
   millis key_service_ms = 50;

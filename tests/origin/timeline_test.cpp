@@ -418,20 +418,6 @@ TEST_F(Timeline, AfterASealOfAnEarlierReleaseAJumpIsMarkedOnceAndLaterOnesAreBri
   expect_to_carry_on(4, 0);
 }
 
-TEST_F(Timeline, AJumpIsBridgedOnlyOnceEveryEdgeHasBeenUpgraded) {
-  const hls_output& file = files_of(layout::one_file).front();
-  rig.edges_retime = false;
-  put(file, 4, 5);
-  put(file, 0, 1);
-  rig.edges_retime = true;
-  put(file, 8, 9);
-  note_seals();
-  EXPECT_EQ(model::discontinuities(sealed(2)), 1U);
-  EXPECT_TRUE(served(2, 0) == file.segments.at(0));
-  EXPECT_EQ(model::discontinuities(sealed(5)), 1U);
-  expect_to_carry_on(4, 0);
-}
-
 TEST_F(Timeline, AnEdgeOfAnEarlierReleaseFindsTheBasesOwnTimesBehindADiscontinuity) {
   const hls_output& file = files_of(layout::one_file).front();
   put(file, 4, 5);

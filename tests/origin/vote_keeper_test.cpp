@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "cluster/features.h"
 #include "http/http_server.h"
 
 namespace touchline::origin {
@@ -15,7 +14,6 @@ namespace {
 class Votes : public ::testing::Test {
  protected:
   Votes() {
-    map.set_feature_floor(cluster::release_features);
     for (const char* name : {"a0", "b1", "c2"}) {
       add(name);
     }
@@ -87,12 +85,6 @@ TEST_F(Votes, NoRegionKeepsHalfBetweenThreeOriginsAndFive) {
   EXPECT_EQ(voters(), "a0b1c2a3b4");
   remove("b1");
   EXPECT_EQ(voters(), "a0c2b4");
-}
-
-TEST_F(Votes, AllVoteUntilEveryNodeIsUpgraded) {
-  map.clear_feature_floor();
-  add("a3");
-  EXPECT_EQ(voters(), "a0b1c2a3");
 }
 
 TEST_F(Votes, KnownIssueNoRegionHasHalfBetweenTheTwoWritesThatMoveAVote) {

@@ -284,27 +284,23 @@ TEST_F(Mesh, ANodeCannotPassForAnother) {
   EXPECT_THAT(senders, IsEmpty());
 }
 
-TEST_F(Mesh, APeerBelowTheFloorOfFeaturesHasNoLinkUntilItIsUpgraded) {
-  const auto floor = std::make_shared<std::uint64_t>(0b01);
-  mesh_options strict = options_for(1);
-  strict.unstated_features = 0b01;
-  strict.required_features = [floor] { return *floor; };
-  start(2);
-  start(strict).send(2, channel::feed, "before");
-  ASSERT_TRUE(delivered(2, 1));
-  *floor = 0b11;
-  nodes[1]->send(2, channel::feed, "secret");
-  ASSERT_TRUE(run_until(events, [&] { return nodes[2]->unreachable(1); }));
+TEST_F(Mesh, NodesOfDifferentProtocolsRefuseEachOtherAndBothKnowWhy) {
+  mesh_options later = options_for(2);
+  later.protocol = protocol_number + 1;
+  start(later);
+  start(1).send(2, channel::feed, "secret");
+  ASSERT_TRUE(run_until(events, [&] { return nodes[1]->unreachable(2); }));
+  EXPECT_EQ(nodes[1]->foreign_peers(), (peer_protocols{{2, protocol_number + 1}}));
+  EXPECT_EQ(nodes[2]->foreign_peers(), (peer_protocols{{1, protocol_number}}));
   nodes[2]->send(1, channel::feed, "let me in");
-  run_for(events, 300);
-  EXPECT_THAT(inbox[2], ElementsAre("before"));
+  ASSERT_TRUE(run_until(events, [&] { return nodes[2]->unreachable(1); }));
+  EXPECT_THAT(senders, IsEmpty());
 
   nodes.erase(2);
-  mesh_options upgraded = options_for(2);
-  upgraded.features = 0b11;
-  start(upgraded).send(1, channel::feed, "upgraded");
+  start(2).send(1, channel::feed, "mended");
   ASSERT_TRUE(delivered(1, 1));
-  EXPECT_THAT(inbox[1], ElementsAre("upgraded"));
+  EXPECT_THAT(inbox[1], ElementsAre("mended"));
+  EXPECT_THAT(nodes[1]->foreign_peers(), IsEmpty());
 }
 
 TEST_F(Mesh, APeerIsHeardOnlyOnItsChannelsAndOnlyWhileItIsAdmitted) {

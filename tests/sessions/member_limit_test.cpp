@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "sessions/client/member_record.h"
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -208,16 +209,22 @@ TEST_F(MemberLimitWithRewinding, SteadyPlayIsAnnouncedAheadSoThatNoReceiptWaitsF
 }
 
 TEST_F(MemberLimitWithRewinding, ASessionThatAnnouncedNothingBeforeAnUpgradeMayHaveTakenAnySegment) {
-  cluster::cluster_map before = cluster.map();
-  before.set_epoch(before.epoch() + 1);
-  before.clear_feature_floor();
-  cluster[replicas[4]].view->adopt(before);
   const session_claims first = rejoin();
-  const sessions::lease_id lease = at(replicas[4]).attach(first, true);
-  at(replicas[4]).acknowledge(lease, {100, 0, 0});
+  const auto store_unannounced = [&](node_id replica, segment_number segment) {  // as release 0.6.0 did
+    sessions::wire::envelope sent;
+    sessions::wire::request& request = *sent.add_requests();
+    *request.mutable_entry() = cluster.map().shards(0);
+    *request.mutable_merge() =
+        sessions::batch_of(match, first.session, {.runs = {sessions::run::of({segment, 0, 0})}});
+    sessions::pack_mark(*request.mutable_merge()->mutable_records(), sessions::receipt_horizon{102});
+    world[replica].send(replica, rpc::channel::sessions, sent.SerializeAsString());
+  };
+  for (const node_id replica : replicas) {
+    store_unannounced(replica, 100);
+  }
   world.run_for(1000);
   cut_off_last_two();
-  at(replicas[4]).acknowledge(lease, {7, 0, 0});
+  store_unannounced(replicas[4], 7);
   world.run_for(1000);
   EXPECT_EQ(rejoin().first_receipt, 102);
   world.heal();

@@ -1,6 +1,5 @@
 #include "sessions/sim_cluster.h"
 
-#include "cluster/features.h"
 #include "sessions/test_map.h"
 
 namespace touchline::testing {
@@ -16,7 +15,6 @@ sim_cluster::sim_cluster(std::uint64_t seed, sim_options options) : world(seed),
   for (int origin = 0; origin < origin_count; ++origin) {
     first.add_nodes()->set_role(cluster::origin);
   }
-  first.set_feature_floor(cluster::release_features);
   maps_.push_back(first);
   if (options.few_shards) {
     plan_one_shard_each(first, options.sites * options.machines, options.machines);

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "cluster/features.h"
 #include "placement/load_aggregator.h"
 #include "support/fake_world.h"
 #include "support/seeded_randomness.h"
@@ -158,7 +157,6 @@ class simulated_sites {
 
   void draw_map() {
     map.set_epoch(1);
-    map.set_feature_floor(cluster::release_features);
     for (site_id site = 0; site < layout.sites; ++site) {
       cluster::site_entry& entry = *map.add_sites();
       entry.set_name("s" + std::to_string(site));

@@ -142,7 +142,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     viewer->place.session = request.session;
     edge_.viewers.stop_expecting(*viewer);
   }
-  if (!viewer->described && edge_.all_nodes_have(cluster::feature::sponsorship)) {
+  if (!viewer->described) {
     viewer->described = true;
     edge_.sessions.describe(viewer->lease,
                             {request.session.member, request.country, request.session.first_choice.language});

@@ -57,9 +57,7 @@ bool refuse_missing(const edge_context& edge, const segment_request& request, co
 
 std::uint64_t version_in_receipt(const edge_context& edge, const segment_request& request,
                                  const model::seal& sealed, const sessions::preferences& chosen) {
-  // A replica of 0.6.0, which states no features, would misorder a dated version.
-  if (!packages::goes_by_country(sealed, chosen.choice.sponsor) ||
-      !edge.all_nodes_have(cluster::feature::stated_features)) {
+  if (!packages::goes_by_country(sealed, chosen.choice.sponsor)) {
     return chosen.version;
   }
   const millis segment_ms = std::max<millis>(request.match->newest_seal().duration_ms(), segment_period_ms);

@@ -68,13 +68,11 @@ bool answered_count(const edge_context& edge, const session_request& request, st
   const std::uint64_t number = place.value_or(count);
   // A segment's deadlines run from its request's arrival, so one that was waited for needs a new request.
   std::string headers = fmt::format("Location: {}.m4s\r\n{}", number, http::no_store);
-  // An edge of 0.6.0 would serve the player and leave its cookies behind.
-  if (edge.all_nodes_have(cluster::feature::stated_features)) {
-    headers += set_cookie(std::to_string(request.track), number + 1);
-    // A track is read through a gap while the others wait, and one that is turned on catches up.
-    if (cookie(request.http, after_gap(request.track)) != number) {
-      headers += set_cookie("latest", std::max(number, cookie(request.http, "latest").value_or(0)));
-    }
+
+  headers += set_cookie(std::to_string(request.track), number + 1);
+  // A track is read through a gap while the others wait, and one that is turned on catches up.
+  if (cookie(request.http, after_gap(request.track)) != number) {
+    headers += set_cookie("latest", std::max(number, cookie(request.http, "latest").value_or(0)));
   }
   const auto answer = [number, headers, &match = request.match, reply = request.reply] {
     number < match.next() ? reply.respond({.status = 307, .headers = headers})

@@ -110,7 +110,7 @@ void join_handler::join_with(const feed::match& match, const auth::member& membe
                     reply,
                     member.screens.value_or(max_sessions_)};
   join.claims.sponsors = auth::filter_of(member.sponsors);
-  if (authorise_sponsor(edge_, join.claims.sponsors, match, parsed.choice, reply)) {
+  if (authorise_sponsor(join.claims.sponsors, match, parsed.choice, reply)) {
     place(join);
   }
 }

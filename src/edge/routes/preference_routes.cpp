@@ -58,7 +58,7 @@ void put_choice(const edge_context& edge, const session_request& request,
     request.reply.problem(parsed.status, parsed.error);
     return;
   }
-  if (!authorise_sponsor(edge, request.session.sponsors, request.match, parsed.choice, request.reply)) {
+  if (!authorise_sponsor(request.session.sponsors, request.match, parsed.choice, request.reply)) {
     return;
   }
   sessions::change_request change{.choice = parsed.choice,

@@ -5,27 +5,22 @@
 namespace touchline::edge {
 namespace {
 
-bool authorise_none(const edge_context& edge, bool entitled, const http::response_handle& reply) {
-  const bool understood = edge.all_nodes_have(cluster::feature::sponsorship);
+bool authorise_none(bool entitled, const http::response_handle& reply) {
   if (!entitled) {
     reply.problem(
         403,
         "Only a member whose token has \"sponsors\": [] may watch this match with no sponsor. Choose one.");
-  } else if (!understood) {
-    reply.problem(
-        503, "Watching with no sponsor needs release 0.6.0 on every node, and some have not reported it.",
-        "Retry-After: 1\r\n");
   }
-  return entitled && understood;
+  return entitled;
 }
 
 }  // namespace
 
-bool authorise_sponsor(const edge_context& edge, const sponsor_filter& sponsors, const feed::match& match,
-                       combination choice, const http::response_handle& reply) {
+bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
+                       const http::response_handle& reply) {
   const model::catalogue& choices = match.info.choices();
   if (choice.sponsor == no_sponsor) {
-    return authorise_none(edge, sponsors.allows_none() || !overlay::has_sponsors(choices), reply);
+    return authorise_none(sponsors.allows_none() || !overlay::has_sponsors(choices), reply);
   }
   const bool allowed = overlay::may_choose(choices, choice.sponsor,
                                            [&](std::string_view name) { return sponsors.allows(name); });

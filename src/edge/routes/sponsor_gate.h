@@ -6,7 +6,7 @@
 namespace touchline::edge {
 
 /// If not, it answers the request.
-bool authorise_sponsor(const edge_context& edge, const sponsor_filter& sponsors, const feed::match& match,
-                       combination choice, const http::response_handle& reply);
+bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
+                       const http::response_handle& reply);
 
 }  // namespace touchline::edge

@@ -23,9 +23,6 @@ void territory_gate::pass(const feed::match& match, auth::member member, country
     });
   } else {
     member.located = member.country.known() ? country_code{} : located;
-    if (!edge_.all_nodes_have(cluster::feature::territories)) {  // an older one would refuse the URL
-      member.country = member.located = {};
-    }
     next(member);
   }
 }

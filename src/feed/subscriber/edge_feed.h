@@ -27,7 +27,6 @@ struct feed_times {
 class edge_feed : public follower, public outage_monitor, public cluster::gossip {
  public:
   /// Without a break. 0 while it is not current.
-  [[nodiscard]] virtual millis current_for_ms() const = 0;
   /// Nearby sites that lack the feed are given this, and hear it as a broadcast about keys.
   virtual void tell_stranded_sites(std::function<std::string()> keys_note) = 0;
 

@@ -26,7 +26,6 @@ class feed_subscriber : public edge_feed {
                   std::size_t cache_bytes = default_cache_bytes);
 
   [[nodiscard]] bool current() const override { return beats_.current(); }
-  [[nodiscard]] millis current_for_ms() const override { return beats_.current_for_ms(); }
   [[nodiscard]] std::optional<millis> confirmed_ms() const override { return beats_.confirmed_ms(); }
   [[nodiscard]] const match* find(match_id id) const override { return replica_.find(id); }
   [[nodiscard]] const match* find(std::string_view name) const override { return replica_.find(name); }

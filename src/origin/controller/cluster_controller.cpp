@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/features.h"
 #include "cluster/map_check.h"
 #include "cluster/saved_revocations.h"
+#include "cluster/stored_map.h"
 #include "origin/controller/origin_edits.h"
 #include "origin/etcd/store_locator.h"
 #include "util/log.h"
@@ -53,13 +53,13 @@ map_refusal unusable_map() {
 
 cluster_controller::cluster_controller(util::scheduler& clock, etcd& store, cluster::map_view& view,
                                        silence_of silence_ms, reviser revise,
-                                       std::function<bool()> all_read_pages)
+                                       std::function<bool()> hears_most_origins)
     : clock_(clock),
       store_(store),
       view_(view),
       silence_ms_(std::move(silence_ms)),
       revise_(std::move(revise)),
-      all_read_pages_(std::move(all_read_pages)),
+      hears_most_origins_(std::move(hears_most_origins)),
       roster_(view.map()) {
   for (const auto state : {cluster::active, cluster::draining, cluster::dead, cluster::removed}) {
     changes_to(state);
@@ -91,6 +91,11 @@ void cluster_controller::confirm(std::function<void(const std::optional<map_refu
              });
 }
 
+bool cluster_controller::may_govern() const {
+  return stored_at_ &&
+         (view_.map().epoch() == 0 || cluster::has_own_protocol(view_.map()) || hears_most_origins_());
+}
+
 void cluster_controller::step() {
   if (std::exchange(in_flight_, true)) {
     return;
@@ -102,8 +107,8 @@ void cluster_controller::step() {
        const cluster::page_id id : awaited | std::views::take(pages_a_read)) {
     work.reads.push_back({.first = page_key(id)});
   }
-  const std::optional<cluster::page_id> page = stored_at_ ? unstored_page() : std::nullopt;
-  const bool proposes = stored_at_ && !page;
+  const std::optional<cluster::page_id> page = may_govern() ? unstored_page() : std::nullopt;
+  const bool proposes = may_govern() && !page;
   if (page) {
     work.puts.emplace_back(page_key(*page), *view_.pages().find(*page));
   } else if (proposes) {
@@ -131,14 +136,12 @@ std::optional<cluster::page_id> cluster_controller::unstored_page() const {
 }
 
 bool cluster_controller::page_is_due() const {
-  return view_.map().revocations_size() >= cluster::min_page_entries && may_make_pages();
+  return view_.map().revocations_size() >= cluster::min_page_entries;
 }
 
 void cluster_controller::propose(transaction& work) {
   cluster::cluster_map next = view_.map();
-  if (next.epoch() == 0) {
-    next.set_feature_floor(cluster::keyless_features);
-  }
+  cluster::set_own_protocol(next);
   cluster::take_pages(next, view_.pages());
   if (roster_) {
     drop_new_origins(*roster_, next);
@@ -170,7 +173,7 @@ void cluster_controller::propose(transaction& work) {
     work.puts.emplace_back(page_key(id), std::move(page));
   }
   if (edited || revised || work.writes()) {
-    work.puts.emplace_back(map_key, cluster::stored_form(next));
+    work.puts.emplace_back(map_key, next.SerializeAsString());
   }
 }
 
@@ -209,7 +212,7 @@ void cluster_controller::conclude(const outcome& result, bool proposed, std::vec
   }
   in_flight_ = false;
   const bool hurry = !arrived_.empty() || view_.pages().held().size() > pages_before ||
-                     (result.answered() && stored_at_ && (!proposed || !admitted_.empty()));
+                     (result.answered() && may_govern() && (!proposed || !admitted_.empty()));
   steps_.once(hurry ? 0 : step_period_ms, [this] { step(); });
 }
 

@@ -32,15 +32,11 @@ class cluster_controller {
     std::function<void(const std::optional<map_refusal>&)> done;
   };
 
-  /// The view must still hold the roster of the settings file. `all_read_pages` says whether every node's
-  /// release knows of pages of revocations.
+  /// The view must still hold the roster of the settings file. An origin that was upgraded alone
+  /// must not take the store from the others, so it leaves an earlier protocol's map alone until it
+  /// `hears_most_origins`.
   cluster_controller(util::scheduler& clock, etcd& store, cluster::map_view& view, silence_of silence_ms,
-                     reviser revise, std::function<bool()> all_read_pages);
-
-  /// If not, revocations stay in the map.
-  [[nodiscard]] bool may_make_pages() const {
-    return !view_.map().revocation_pages().empty() || all_read_pages_();
-  }
+                     reviser revise, std::function<bool()> hears_most_origins);
 
   void submit(request wanted);
   /// Reads etcd. Without a refusal, the view then holds every change that was confirmed before this call.
@@ -55,6 +51,7 @@ class cluster_controller {
   };
 
   void step();
+  [[nodiscard]] bool may_govern() const;
   [[nodiscard]] std::optional<cluster::page_id> unstored_page() const;
   /// Adds no write if the map is right as it is.
   void propose(transaction& work);
@@ -73,7 +70,7 @@ class cluster_controller {
   cluster::map_view& view_;
   silence_of silence_ms_;
   reviser revise_;
-  std::function<bool()> all_read_pages_;
+  std::function<bool()> hears_most_origins_;
   std::optional<cluster::cluster_map> roster_;  // until it has been merged into the stored map
 
   std::optional<revision> stored_at_;  // nothing until etcd has been read

@@ -98,18 +98,17 @@ util::json prometheus_targets(const cluster::cluster_map& map) {
 class cluster_routes::state {
  public:
   state(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites, reviser revise,
-        intact_test is_intact, cluster::feature_check check_feature)
+        intact_test is_intact, std::function<bool()> hears_most_origins)
       : node_(node),
         sites_(sites),
         is_intact_(std::move(is_intact)),
-        check_feature_(std::move(check_feature)),
         controller_(
             node.loop, store, node.view, std::bind_front(&state::silence_ms, this),
             [this, revise = std::move(revise)](cluster::cluster_map& next) {
               const bool revised = revise(next);
               return keep_removals(next, node_.view, is_intact_, node_.time.now_ms().value_or(0)) || revised;
             },
-            [this] { return !check_feature_(cluster::feature::revocation_pages); }) {}
+            std::move(hears_most_origins)) {}
 
   void handle(const http::request& request, std::string_view path, const http::response_handle& reply) {
     const cluster::keys& secrets = node_.settings.secrets;
@@ -186,12 +185,6 @@ class cluster_routes::state {
       reply.problem(400, "The body must list `sites` and `nodes` as GET /v1/cluster does, each name once.");
       return;
     }
-    if (adds_origins(node_.view.map(), *roster)) {
-      if (const cluster::feature_refusal refusal = check_feature_(cluster::feature::added_origins)) {
-        reply.problem(refusal.status, refusal.text);
-        return;
-      }
-    }
     submit(
         [roster = std::move(*roster)](cluster::cluster_map& map, std::uint64_t follows) {
           return apply_roster(map, roster, follows);
@@ -220,8 +213,7 @@ class cluster_routes::state {
                 members, [&](member_id each) { return cluster::is_revoked(map, pages, each); });
             *details = is_list ? util::json{{"were_revoked", count}} : util::json{{"was_revoked", count > 0}};
           }
-          return explained(
-              apply_revocation(map, pages, members, revoked, follows, node_.time.now_ms().value_or(0)));
+          return apply_revocation(map, pages, members, revoked, follows, node_.time.now_ms().value_or(0));
         },
         request, reply, details);
   }
@@ -236,20 +228,10 @@ class cluster_routes::state {
     submit(
         [this, key = cluster::erasure_key(members.front())](cluster::cluster_map& map,
                                                             std::uint64_t follows) {
-          return explained(apply_revocation(map, node_.view.pages(), {&key, 1}, true, follows,
-                                            node_.time.now_ms().value_or(0)));
+          return apply_revocation(map, node_.view.pages(), {&key, 1}, true, follows,
+                                  node_.time.now_ms().value_or(0));
         },
         request, reply);
-  }
-
-  /// A map that is full of revocations stays full while they cannot be moved to pages.
-  [[nodiscard]] std::optional<map_refusal> explained(std::optional<map_refusal> refusal) const {
-    if (refusal && refusal->status == 503 && !controller_.may_make_pages()) {
-      const cluster::feature_refusal cause = check_feature_(cluster::feature::revocation_pages);
-      return map_refusal{cause.status, fmt::format("That would revoke or restore over {} members. {}",
-                                                   cluster::max_map_entries, cause.text)};
-    }
-    return refusal;
   }
 
   /// The change may put `details` in its answer, beside the map.
@@ -280,15 +262,14 @@ class cluster_routes::state {
   cluster::node_context node_;
   const feed::feed_publisher& sites_;
   intact_test is_intact_;
-  cluster::feature_check check_feature_;
   cluster_controller controller_;
 };
 
 cluster_routes::cluster_routes(const cluster::node_context& node, etcd& store,
                                const feed::feed_publisher& sites, reviser revise, intact_test is_intact,
-                               cluster::feature_check check_feature)
+                               std::function<bool()> hears_most_origins)
     : state_(std::make_unique<state>(node, store, sites, std::move(revise), std::move(is_intact),
-                                     std::move(check_feature))) {}
+                                     std::move(hears_most_origins))) {}
 
 cluster_routes::~cluster_routes() = default;
 

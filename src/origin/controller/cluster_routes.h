@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/features.h"
 #include "cluster/node_context.h"
 #include "feed/origin/feed_publisher.h"
 #include "http/http_server.h"
@@ -23,7 +22,7 @@ class cluster_routes {
   using reviser = std::function<bool(cluster::cluster_map& next)>;
 
   cluster_routes(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites,
-                 reviser revise, intact_test is_intact, cluster::feature_check check_feature);
+                 reviser revise, intact_test is_intact, std::function<bool()> hears_most_origins);
   ~cluster_routes();
 
   /// Answers anything under /v1/cluster, checking the operator token. False if the path is not under it.

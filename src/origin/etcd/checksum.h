@@ -5,7 +5,7 @@
 // Its tag is padded. Such a build writes the tag back unpadded when it changes the record, and the value then
 // counts as having no checksum, as those that it wrote itself do.
 //
-// Once no origin of 0.6.0 is left, the checksum covers the key too, and has a tag of its own.
+// The checksum covers the key too. One that covers only the value, as those of 0.6.0 do, has another tag.
 #pragma once
 
 #include <optional>

@@ -6,7 +6,7 @@
 #include <chrono>
 #include <thread>
 
-#include "cluster/features.h"
+#include "cluster/stored_map.h"
 #include "origin/etcd/enrolment_turn.h"
 #include "origin/etcd/etcd_wire.h"
 #include "origin/etcd/store_locator.h"

@@ -21,13 +21,13 @@ std::vector<std::filesystem::path> member_folders(const cluster::node_settings& 
   return folders;
 }
 
-transaction as_stored(const std::string& prefix, bool sums_keys, transaction work) {
+transaction as_stored(const std::string& prefix, transaction work) {
   for (unchanged& condition : work.conditions) {
     condition.key.insert(0, prefix);
   }
   for (auto& [key, value] : work.puts) {
     key.insert(0, prefix);
-    value = with_checksum(std::move(value), sums_keys ? std::string_view(key) : "");
+    value = with_checksum(std::move(value), key);
   }
   for (std::vector<key_range>* ranges : {&work.erases, &work.reads, &work.reads_on_conflict}) {
     for (key_range& range : *ranges) {
@@ -36,7 +36,7 @@ transaction as_stored(const std::string& prefix, bool sums_keys, transaction wor
     }
   }
   for (transaction& member : work.group) {
-    member = as_stored(prefix, sums_keys, std::move(member));
+    member = as_stored(prefix, std::move(member));
   }
   return work;
 }
@@ -143,7 +143,7 @@ void etcd_store::send(const transaction& work, callback done) {
     clock_.after(0, [done = std::move(done)] { done({.error = "this origin has been removed"}); });
     return;
   }
-  transaction guarded = as_stored(prefix_, fence_.is_up(), work);
+  transaction guarded = as_stored(prefix_, work);
   guarded.guard = store_id_;
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
   root_.run(guarded, [this, sent_ms = clock_.now_ms(), done = std::move(done)](outcome result) {

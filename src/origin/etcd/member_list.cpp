@@ -74,7 +74,6 @@ std::size_t region_number(const cluster::cluster_map& map, std::string_view memb
 void save_origins(const std::filesystem::path& origins_folder, const cluster::cluster_map& map) {
   cluster::cluster_map origins;
   origins.set_origin_rtt_ms(map.origin_rtt_ms());
-  origins.set_feature_floor(map.feature_floor());
   for (const cluster::node_entry& node : map.nodes()) {
     if (node.role() == cluster::origin) {
       *origins.add_nodes() = node;

@@ -28,13 +28,11 @@ std::string earlier_start_key(revision written_at) {
 }  // namespace
 
 origin_witness::origin_witness(const cluster::node_context& node, etcd_store& store,
-                               cluster::broadcaster& edges, sessions::origin_sessions& ledger,
-                               std::function<bool(node_id)> is_heard)
+                               cluster::broadcaster& edges, sessions::origin_sessions& ledger)
     : node_(node),
       store_(store),
       edges_(edges),
       ledger_(ledger),
-      is_heard_(std::move(is_heard)),
       own_(node.loop, node.settings.data_dir, node.settings.owner.cluster_id),
       http_(node.loop, etcd_client_options(node.settings)),
       rounds_(node.loop) {
@@ -158,13 +156,8 @@ void origin_witness::announce() {
   }
 }
 
-/// An edge of release 0.6.0 is heard, but reports nothing.
 bool origin_witness::has_heard_edges() {
-  bool heard = !reports_.empty();
-  for (node_id id = 0; !heard && node_.view.knows(id); ++id) {
-    heard = node_.view.node(id).role() == cluster::edge && is_heard_(id);
-  }
-  if (heard && !first_heard_ms_) {
+  if (!reports_.empty() && !first_heard_ms_) {
     first_heard_ms_ = node_.loop.running_ms();
   }
   return first_heard_ms_ && node_.loop.running_ms() - *first_heard_ms_ >= hearing_ms;

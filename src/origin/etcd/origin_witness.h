@@ -14,9 +14,8 @@ namespace touchline::origin {
 
 class origin_witness {
  public:
-  /// `is_heard` says whether that edge has been heard of since this origin started.
   origin_witness(const cluster::node_context& node, etcd_store& store, cluster::broadcaster& edges,
-                 sessions::origin_sessions& ledger, std::function<bool(node_id)> is_heard);
+                 sessions::origin_sessions& ledger);
 
   /// Empty unless a node has lately found that etcd lost writes.
   [[nodiscard]] std::string problem() const;
@@ -40,7 +39,6 @@ class origin_witness {
   etcd_store& store_;
   cluster::broadcaster& edges_;
   sessions::origin_sessions& ledger_;
-  std::function<bool(node_id)> is_heard_;
   cluster::witness own_;
   cluster::testimony read_;  // in this round
   cluster::store_history last_history_;

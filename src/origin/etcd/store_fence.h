@@ -1,19 +1,19 @@
-// Keeps out of a store the origins of any other store, and those whose release is below the floor
-// (cluster/features.h). The mesh refuses such an origin, but it can still reach etcd.
+// Keeps out of a store the origins of any other store, and those of an earlier protocol than its map's
+// (cluster/stored_map.h). The mesh refuses such an origin, but it can still reach etcd.
 //
-// Every transaction is conditional on the key that names the store. Its value is the store's id, and then the
-// floor. Releases up to 0.6.0 require the id alone.
+// Every transaction is conditional on the key that names the store. Its value is the store's id, and then
+// what the protocol requires. Releases up to 0.6.0 wrote the id alone.
 #pragma once
 
 #include "cluster/data_owner.h"
-#include "cluster/features.h"
+#include "cluster/map.pb.h"
 #include "origin/etcd/etcd.h"
+#include "rpc/protocol.h"
 
 namespace touchline::origin {
 
-/// Holds if the store is that owner's, and its floor is no higher than `release`.
-required_value store_guard(const cluster::data_owner& owner,
-                           cluster::feature_set release = cluster::release_features);
+/// Holds if the store is that owner's, and of no later protocol.
+required_value store_guard(const cluster::data_owner& owner, std::uint64_t protocol = rpc::protocol_number);
 
 class store_fence {
  public:
@@ -21,16 +21,13 @@ class store_fence {
   store_fence(util::scheduler& clock, etcd& root, cluster::data_owner owner);
 
   void follow(const cluster::cluster_map& map);
-  /// etcd has said that no origin of release 0.6.0 or earlier can use the store any more.
-  [[nodiscard]] bool is_up() const { return is_up_; }
 
  private:
   void raise();
 
   etcd& root_;
   cluster::data_owner owner_;
-  cluster::feature_set floor_ = 0;
-  bool is_up_ = false;
+  bool raising_ = false;
   rpc::retry_loop retry_;
 };
 

@@ -1,6 +1,6 @@
 #include "origin/etcd/store_loader.h"
 
-#include "cluster/features.h"
+#include "cluster/stored_map.h"
 #include "origin/etcd/checksum.h"
 #include "origin/etcd/store_fence.h"
 #include "origin/etcd/store_locator.h"
@@ -21,7 +21,7 @@ void draw_restore_id(stored_keys& keys) {
   const auto stored = keys.find(map_key);
   if (cluster::cluster_map map; stored != keys.end() && cluster::parse_stored(stored->second, map)) {
     map.set_restore_id(cluster::random_store_id());
-    stored->second = cluster::stored_form(map);
+    stored->second = map.SerializeAsString();
   }
 }
 

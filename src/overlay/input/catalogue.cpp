@@ -208,11 +208,6 @@ bool same_catalogue(const model::catalogue& a, const model::catalogue& b) {
          a.protection().SerializeAsString() == b.protection().SerializeAsString();
 }
 
-bool uses_looks(const model::catalogue& choices) {
-  return std::ranges::any_of(choices.stats(), is_figure_layer) ||
-         !std::ranges::all_of(choices.players(), &std::string::empty, &model::player::short_name);
-}
-
 parsed_choice parse_choice(const model::catalogue& choices, std::string_view body) {
   const auto object = util::parse_json(body);
   if (!object || !object->is_object()) {

@@ -26,8 +26,6 @@ parsed_catalogue parse_catalogue(std::string_view body);
 std::string catalogue_json(const model::catalogue& choices);
 /// Whether they were created alike. Later changes to the sponsors or the looks do not count.
 bool same_catalogue(const model::catalogue& a, const model::catalogue& b);
-/// Whether a node needs cluster::feature::looks to show a match that is created with it.
-bool uses_looks(const model::catalogue& choices);
 
 struct parsed_choice {
   combination choice;

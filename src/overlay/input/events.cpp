@@ -115,7 +115,6 @@ class batch_reader {
     batch_.events.push_back(
         {seq, stamp.time_ms, object->dump(), std::move(summary),
          batch_.named ? object->value("amended_by", object->at("source").get<std::string>()) : ""});
-    batch_.amends = batch_.amends || content.amends != 0;
     batch_.lines.push_back(line_number);
     return {};
   }

@@ -42,7 +42,6 @@ struct event_batch {
   std::uint64_t last_sound_frame = 0;  // the highest `seq` of any other tracking frame
   /// The events have a source and an id, and are yet to be numbered. Each `seq` is only a place in the batch.
   bool named = false;
-  bool amends = false;  // some numbered event does
 };
 
 enum class numbering : std::uint8_t {

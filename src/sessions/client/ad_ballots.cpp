@@ -50,14 +50,10 @@ ads_result ad_ballots::tally::result(ad_opportunity at) const {
 
 void ad_ballots::read(const session_claims& session, ad_opportunity at, ads_callback done) {
   const proposal open{session.match, session.session, at, {}, std::move(done)};
-  // A node of 0.6.0, which states no features, knows no readers.
-  const bool named = node_.view.all_nodes_have(cluster::feature::stated_features);
-  write(open, {.ad_readers = named ? own_name() : 0}, [open, named](const tally& held) {
+  write(open, {.ad_readers = own_name()}, [open](const tally& held) {
     ads_result found = held.result(open.at);
-    if (named) {
-      found.balloted_serial = std::max<std::int64_t>(held.highest_ballot / ballots_a_serial,
-                                                     held.best.value_or(ad_decision{}).break_number);
-    }
+    found.balloted_serial = std::max<std::int64_t>(held.highest_ballot / ballots_a_serial,
+                                                   held.best.value_or(ad_decision{}).break_number);
     open.done(found);
   });
 }

@@ -19,7 +19,7 @@ constexpr std::size_t max_draws = 64;
 
 lease_table::lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
                          delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
-                         std::function<millis(match_id)> segment_ms, std::function<bool()> announces)
+                         std::function<millis(match_id)> segment_ms)
     : clock_(clock),
       self_(self),
       quorum_(quorum),
@@ -27,7 +27,6 @@ lease_table::lease_table(util::scheduler& clock, node_id self, quorum_client& qu
       deliveries_(deliveries),
       counts_deliveries_(std::move(counts_deliveries)),
       segment_ms_(std::move(segment_ms)),
-      announces_(std::move(announces)),
       tick_timer_(clock),
       urgent_timer_(clock),
       wake_timer_(clock) {}

@@ -37,7 +37,7 @@ class lease_table {
  public:
   lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
               delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
-              std::function<millis(match_id)> segment_ms, std::function<bool()> announces);
+              std::function<millis(match_id)> segment_ms);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -193,7 +193,7 @@ class lease_table {
   // lease_table_receipts.cpp
   void queue_ack(lease_id lease, impression seen);
   void queue_unleased_acks(lease_id lease);
-  [[nodiscard]] bool needs_read(const slot& held, std::span<const run> runs) const;
+  [[nodiscard]] static bool needs_read(const slot& held, std::span<const run> runs);
   /// What the round must announce, so that these acknowledgements and the next few may be sent.
   session_control announce(round& batch, const queued_acks& queued);
   round take_acks(group& from, millis now_ms);
@@ -228,7 +228,6 @@ class lease_table {
   delivery_writer& deliveries_;
   std::function<bool(match_id)> counts_deliveries_;
   std::function<millis(match_id)> segment_ms_;
-  std::function<bool()> announces_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   absl::flat_hash_map<lease_id, run_list> unleased_acks_;

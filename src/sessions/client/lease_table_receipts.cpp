@@ -99,16 +99,15 @@ millis lease_table::posted_wait_ms() const {
   return std::min(std::ssize(slots_) - std::ssize(free_), max_posted_wait_ms);
 }
 
-bool lease_table::needs_read(const slot& held, std::span<const run> runs) const {
-  return (runs.empty() ? 0 : runs.back().last) >= held.horizon ||
-         (!covers(held.announced, runs) && announces_());
+bool lease_table::needs_read(const slot& held, std::span<const run> runs) {
+  return (runs.empty() ? 0 : runs.back().last) >= held.horizon || !covers(held.announced, runs);
 }
 
 session_control lease_table::announce(round& batch, const queued_acks& queued) {
   const slot* held = resolve(queued.of);
   const bool is_due =
       held != nullptr ? !covers(held->announced, queued.runs, announced_spare) : queued.needs_read;
-  if (!is_due || !announces_()) {
+  if (!is_due) {
     return {};
   }
   batch.announced.emplace_back(queued.of, ranges_of(queued.runs, announced_behind, announced_ahead));

@@ -1,6 +1,5 @@
 #include "sessions/client/posted_receipts.h"
 
-#include "cluster/features.h"
 #include "sessions/client/batches.h"
 
 namespace touchline::sessions {
@@ -26,7 +25,7 @@ void posted_receipts::record(const session_claims& session, std::vector<impressi
   const std::uint64_t id = ++last_id_;
   posting& posted = open_.try_emplace(id, clock_).first->second;
   posted.session = session;
-  if (session.member != 0 && view_.all_nodes_have(cluster::feature::sponsorship)) {
+  if (session.member != 0) {
     posted.viewer = {session.member, session.country.known() ? session.country : session.located,
                      session.first_choice.language};
   }

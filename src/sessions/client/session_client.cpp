@@ -20,7 +20,6 @@ void unite_with_answer(run_list& runs, const wire::answer& answer, bill_id bill)
 /// An end is reported once it is stored and the slower replicas have had time to answer.
 struct pending_end {
   std::function<void(std::optional<end_result>)> done;
-  bool all_announce = false;
   record held;
   segment_number horizon = 0;
   std::optional<bool> stored;
@@ -39,9 +38,8 @@ struct pending_end {
   /// What a replica that did not answer may hold. A receipt that was not announced is from before an upgrade,
   /// and may be one of many.
   [[nodiscard]] segment_ranges unheard() const {
-    segment_ranges possible = all_announce && covers(held.control->announced, held.runs)
-                                  ? held.control->announced
-                                  : segment_ranges{{0, horizon}};
+    segment_ranges possible =
+        covers(held.control->announced, held.runs) ? held.control->announced : segment_ranges{{0, horizon}};
     std::erase_if(possible, [this](const segment_range& each) { return each.first >= horizon; });
     if (!possible.empty()) {
       possible.back().last = std::min(possible.back().last, horizon - 1);
@@ -76,9 +74,8 @@ class posting : public std::enable_shared_from_this<posting> {
         seen_(std::move(seen)),
         done_(std::move(done)) {}
 
-  void start(bool was_sent, bool announces) {
+  void start(bool was_sent) {
     was_sent_ = was_sent;
-    announces_ = announces;
     read({.on_read = then([](posting& self) {
             const bool in_time =
                 std::ranges::all_of(self.seen_, std::bind_front(&posting::is_before_end, &self));
@@ -115,7 +112,7 @@ class posting : public std::enable_shared_from_this<posting> {
   }
 
   void read(call_handlers handlers) {
-    session_control told{.announced = announces_ ? ranges_of(runs_of_seen()) : segment_ranges{}};
+    session_control told{.announced = ranges_of(runs_of_seen())};
     wire::batch batch = batch_of(session_.match, session_.session, {.control = control_ref(std::move(told))});
     if (!seen_.empty()) {
       pack_mark(*batch.mutable_records(),
@@ -173,7 +170,6 @@ class posting : public std::enable_shared_from_this<posting> {
   receipts_callback done_;
   segment_number ended_from_ = never_ended;
   run_list held_;
-  bool announces_ = false;
   bool was_sent_ = false;
   bool may_count_ = false;  // a silent replica may have taken them
 };
@@ -208,7 +204,7 @@ void session_client::read(const session_claims& session, preferences_callback do
 
 void session_client::record(const session_claims& session, const viewer_profile& viewer,
                             const std::vector<impression>& seen, bool was_sent, receipts_callback done) {
-  std::make_shared<posting>(quorum_, session, viewer, seen, std::move(done))->start(was_sent, announces_());
+  std::make_shared<posting>(quorum_, session, viewer, seen, std::move(done))->start(was_sent);
 }
 
 void session_client::end(match_id match, session_id session, segment_number from,
@@ -217,7 +213,7 @@ void session_client::end(match_id match, session_id session, segment_number from
   pack_mark(*batch.mutable_records(), receipt_horizon{});
   batch.set_query(wire::whole_records);
   batch.set_flush(wire::flush_soon);
-  const auto pending = std::make_shared<pending_end>(std::move(done), announces_());
+  const auto pending = std::make_shared<pending_end>(std::move(done));
   const auto note = [pending](std::optional<bool> pending_end::* step) {
     return [pending, step](bool success) {
       (*pending).*step = success;

@@ -11,10 +11,7 @@ namespace touchline::sessions {
 /// The methods are those of `session_store` and `accounts`.
 class session_client {
  public:
-  /// `announces` says whether every node does (model/receipt_horizon.h).
-  explicit session_client(
-      quorum_client& quorum, std::function<bool()> announces = [] { return false; })
-      : quorum_(quorum), announces_(std::move(announces)) {}
+  explicit session_client(quorum_client& quorum) : quorum_(quorum) {}
 
   void read(const session_claims& session, preferences_callback done);
   /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
@@ -29,7 +26,6 @@ class session_client {
 
  private:
   quorum_client& quorum_;
-  std::function<bool()> announces_;
 };
 
 }  // namespace touchline::sessions

@@ -435,8 +435,7 @@ void partition::count_stretches(const wire::batch& asked, wire::answer& out) con
   const bool deliveries = asked.query() == wire::delivery_counts;
   sparse_stretches sums;
   std::size_t bucket = asked.first_bucket();
-  for (std::size_t runs = 0; bucket < bucket_count && (runs < count_page_runs || !asked.counts_in_pages());
-       ++bucket) {
+  for (std::size_t runs = 0; bucket < bucket_count && runs < count_page_runs; ++bucket) {
     for (const auto& [key, held] : buckets_[bucket]) {
       for (const run& each : deliveries ? counted_by_delivery(held) : counted(held.runs_in(asked.bill()))) {
         add_to_stretches(each, sums);

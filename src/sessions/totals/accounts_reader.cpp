@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/features.h"
 #include "cluster/lasting_decisions.h"
 #include "sessions/client/join_lookup.h"
 #include "sessions/client/member_erasure.h"
@@ -97,7 +96,7 @@ void accounts_reader::erase_member(match_id match, member_layout layout, member_
         note_revoked(cluster::revocation_of(match, session));
       },
       [=, this](std::optional<std::size_t> count) {
-        if (count && view_.all_nodes_have(cluster::feature::sponsorship)) {
+        if (count) {
           forget_member(quorum_, shard_count({}), match, member, *ended, list);
         } else {
           done(count);

@@ -32,10 +32,6 @@ struct page_answers {
   bool deliveries_unstored = false;
 
   void add(const wire::answer& answer) {
-    if (first_bucket != 0 && answer.end_bucket() == 0) {  // a release up to 0.5.0 has counted the whole shard
-      all_alike = false;
-      return;
-    }
     const bool gathered = !answer.has_as_of_ms() || answer.as_of_ms() >= since_ms;
     deliveries_unstored |= answer.deliveries_unstored();
     all_alike &= !any || answer.digest() == best.digest();
@@ -69,7 +65,6 @@ struct survey : std::enable_shared_from_this<survey> {
 
   void query_page(shard_id shard, std::uint32_t first_bucket) {
     const auto heard = std::make_shared<page_answers>(page_answers{as_of_ms, first_bucket});
-    query.set_counts_in_pages(true);
     query.set_first_bucket(first_bucket);
     quorum.call(
         shard, query,

@@ -258,14 +258,14 @@ bool operation::follows(std::uint64_t written, std::uint64_t version,
   return false;
 }
 
-bool operation::may_use(cluster::feature wanted) {
-  const cluster::feature_refusal refusal = context_.services.check_feature(wanted);
-  if (refusal && (refusal.status != 503 || age_ms() > max_wait_for_reports_ms)) {
-    answer({refusal.status, refusal.text});
-  } else if (refusal) {
+bool operation::may_protect() {
+  const refusal refused = context_.services.check_wrapping_keys();
+  if (refused && (refused.status != 503 || age_ms() > max_wait_for_reports_ms)) {
+    answer({refused.status, refused.text});
+  } else if (refused) {
     pause_.once(retry_pause_ms, wake_);
   }
-  return !refusal;
+  return !refused;
 }
 
 bool operation::secure(const blob& item) {

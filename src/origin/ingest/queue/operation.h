@@ -20,8 +20,8 @@
 #include <vector>
 
 #include "cluster/cluster_clock.h"
-#include "cluster/features.h"
 #include "model/match_freshness.h"
+#include "model/refusal.h"
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
 #include "origin/ingest/queue/match_admission.h"
@@ -38,8 +38,7 @@ class key_supplier;
 
 /// What publishing needs from the rest of its origin.
 struct origin_services {
-  std::function<bool()> edges_retime = [] { return true; };
-  cluster::feature_check check_feature = [](cluster::feature) { return cluster::feature_refusal{}; };
+  std::function<refusal()> check_wrapping_keys = [] { return refusal{}; };
   key_supplier* content_keys = nullptr;
   offload ad_encoder;
   std::function<packages::delivery_so_far(match_id)> delivery = [](match_id) {
@@ -141,8 +140,8 @@ class operation : public std::enable_shared_from_this<operation> {
   /// The same for a new segment or event, whose number does not say which match of this name it is for. One
   /// whose date shows that it was not sent before `earliest_ms` may be too new for any earlier match.
   bool follows_namesake(const video_head& head, millis earliest_ms);
-  /// True if every node has the feature. Otherwise it refuses the request, or waits for nodes to report.
-  bool may_use(cluster::feature wanted);
+  /// True if every node has the keys. Otherwise it refuses the request, or waits for nodes to report.
+  bool may_protect();
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The same for several, in one round trip.

@@ -35,8 +35,7 @@ class ad_change final : public operation {
       answer({409, "The match has ended, so its ads can no longer change."});
     } else if (result.status >= 400) {
       answer_if_fresh(result);
-    } else if ((match.video().info().choices().has_advertising() || may_use(cluster::feature::ads)) &&
-               !refuse_if_late(match, subject_) &&
+    } else if (!refuse_if_late(match, subject_) &&
                take_order(head, {subject_}, changes ? std::nullopt : std::optional(result))) {
       attempted_ = result;
       sign_edit(head, subject_);

@@ -113,7 +113,7 @@ class creative_upload final : public operation {
       answer_if_fresh({200, util::dump(ads::creative_json(all, all.creatives(*same)))});
     } else if (!order.is_settled() && may_wait) {
       step_aside();
-    } else if (may_use(cluster::feature::ads) && follows_writes(head, {subject_}, std::nullopt)) {
+    } else if (follows_writes(head, {subject_}, std::nullopt)) {
       for (const std::string& hash : order_.emplace(std::move(order)).blobs()) {
         context().blobs.read(hash,
                              then([this, hash](shared_bytes bytes) { blobs_[hash] = std::move(bytes); }));

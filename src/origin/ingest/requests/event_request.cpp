@@ -114,21 +114,11 @@ class event_post final : public event_operation {
       answer({parsed_.status, parsed_.error});
     } else if (match.video().retired()) {
       answer({409, "The match ended over an hour ago and takes no more events.", match.stored_through() + 1});
-    } else if ((parsed_.named || parsed_.amends) && !all_are_upgraded(match) &&
-               !may_use(cluster::feature::named_events)) {
-      return;
     } else if (parsed_.named) {
       number_and_append(match);
     } else if (check_repeats(match)) {
       append(match, parsed_, match.events());
     }
-  }
-
-  /// An older origin could read neither summaries nor packed lists. Once a match has summaries, every node
-  /// has been seen to be newer.
-  [[nodiscard]] bool all_are_upgraded(const match_metadata& match) const {
-    return match.events().summarised_through() != 0 ||
-           !context().services.check_feature(cluster::feature::named_events);
   }
 
   void number_and_append(const match_metadata& match) {
@@ -274,8 +264,7 @@ class event_post final : public event_operation {
     if (bytes == 0) {
       return true;
     }
-    if (bytes <= max_batch_summary_bytes && head.summary_bytes() + bytes <= max_match_summary_bytes &&
-        all_are_upgraded(match)) {
+    if (bytes <= max_batch_summary_bytes && head.summary_bytes() + bytes <= max_match_summary_bytes) {
       work.puts.emplace_back(key_of(record::event_summaries, match.id(), head.summarised_through()),
                              summaries.SerializeAsString());
       head.set_summarised_through(summaries.events().rbegin()->seq());
@@ -337,9 +326,7 @@ class event_post final : public event_operation {
     if (!add_summaries(match, summaries, head, work)) {
       return;
     }
-    if (all_are_upgraded(match)) {
-      pack_if_it_pays(added);
-    }
+    pack_if_it_pays(added);
     if (added.list().ByteSizeLong() > max_inline_bytes) {
       const blob list = blob::of(added.list().SerializeAsString());
       if (!secure(list)) {

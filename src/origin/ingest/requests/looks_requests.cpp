@@ -42,8 +42,7 @@ class looks_change final : public operation {
       answer_if_fresh(applied);
     } else if (head.info().ended_ms() != 0) {
       answer(changes ? publish_result{409, "The match has ended, so its looks can no longer change."} : done);
-    } else if ((choices.has_looks() || !changes || may_use(cluster::feature::looks)) &&
-               !refuse_if_late(match, edit_.subject) &&
+    } else if (!refuse_if_late(match, edit_.subject) &&
                take_order(head, {edit_.subject}, changes ? std::nullopt : std::optional(done)) &&
                (!changes || can_be_shown(looks, choices))) {
       sign_edit(head, edit_.subject);

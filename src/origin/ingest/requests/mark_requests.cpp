@@ -41,8 +41,7 @@ class mark_change final : public operation {
       answer_if_fresh({409, R"(Only a match with "compositor": "pixels" has bands that can be marked.)"});
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended, so there is nothing left to mark."});
-    } else if ((!head.marks().empty() || may_use(cluster::feature::sponsorship)) &&
-               !refuse_if_late(match, subject::mark) && take_order(head, {subject::mark}, std::nullopt)) {
+    } else if (!refuse_if_late(match, subject::mark) && take_order(head, {subject::mark}, std::nullopt)) {
       sign_edit(head, subject::mark);
       mark_next(head, duration_s_ * millis{1000});
       commit(match.id(), replace_head(match, head), done);

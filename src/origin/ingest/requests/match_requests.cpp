@@ -53,16 +53,7 @@ class creation final : public operation {
     if (context().view.map().shards_size() == 0) {
       return;  // members' records are placed by that count for ever
     }
-    if (choices_.sponsors().empty() && !may_use(cluster::feature::sponsorship)) {
-      return;
-    }
-    if (choices_.has_protection() && (!may_use(cluster::feature::protection) || !has_first_key())) {
-      return;
-    }
-    if (overlay::uses_looks(choices_) && !may_use(cluster::feature::looks)) {
-      return;
-    }
-    if (choices_.rewind_s() != 0 && !may_use(cluster::feature::archive)) {
+    if (choices_.has_protection() && (!may_protect() || !has_first_key())) {
       return;
     }
     if (const bool late = context().feed.is_overloaded(); late || !context().admission.has_room()) {
@@ -92,10 +83,8 @@ class creation final : public operation {
     head.mutable_info()->set_name(match_name());
     const auto layout = sessions::member_layout::for_new_match(context().view.map().shards_size());
     head.mutable_info()->set_shard_count(layout.shard_count);
-    if (!context().services.check_feature(cluster::feature::member_shards)) {
-      head.mutable_info()->set_member_shards(layout.member_shards);
-    }
-    if (choices_.rewind_s() != 0 && !context().services.check_feature(cluster::feature::archive_folders)) {
+    head.mutable_info()->set_member_shards(layout.member_shards);
+    if (choices_.rewind_s() != 0) {
       head.set_archive_folder(signature());
     }
     *head.mutable_info()->mutable_choices() = choices_;
@@ -266,8 +255,7 @@ class init_change final : public closing {
       return;
     } else if (head.has_open()) {
       close_short(match);
-    } else if ((media::cenc::schemes_of(*init_.bytes).empty() || may_use(cluster::feature::protection)) &&
-               secure(init_)) {
+    } else if ((media::cenc::schemes_of(*init_.bytes).empty() || may_protect()) && secure(init_)) {
       tried_ = true;
       set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
       const std::vector<std::string> key_tags = media::cenc::key_tags_of(*init_.bytes);

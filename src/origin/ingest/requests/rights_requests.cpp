@@ -29,9 +29,7 @@ class rights_change final : public operation {
                (!model::is_replay(head.info()) || head.info().replay_of() != 0)) {
       answer(changes ? publish_result{409, "The match has ended, so its rights can no longer change."}
                      : done);
-    } else if ((choices.has_rights() || !changes || may_use(cluster::feature::territories)) &&
-               (!rule_.denies_unknown() || may_use(cluster::feature::unknown_countries)) &&
-               !refuse_if_late(match, subject::rights) &&
+    } else if (!refuse_if_late(match, subject::rights) &&
                take_order(head, {subject::rights}, changes ? std::nullopt : std::optional(done))) {
       sign_edit(head, subject::rights);
       if (changes) {

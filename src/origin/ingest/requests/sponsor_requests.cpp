@@ -47,8 +47,7 @@ class sponsor_change final : public operation {
     } else if (head.info().ended_ms() != 0) {
       answer(changes ? publish_result{409, "The match has ended, so its sponsors can no longer change."}
                      : done(result.status));
-    } else if ((!is_package_ || !head.rotations().empty() || may_use(cluster::feature::sponsorship)) &&
-               !refuse_if_late(match, edited) &&
+    } else if (!refuse_if_late(match, edited) &&
                take_order(head, subjects_, changes ? std::nullopt : std::optional(done(result.status))) &&
                (!changes || (can_be_drawn(choices) && (!logo_ || secure(*logo_))))) {
       attempted_status_ = result.status;

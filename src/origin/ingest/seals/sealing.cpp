@@ -92,10 +92,6 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
   if (match.loaded_through() < match.video().previous().feed_seq()) {
     return;  // the video head has come ahead of the events that it shows
   }
-  // Viewers move between edges, so during an upgrade a break is marked for all of them.
-  if (!segment.place.break_cause.empty() && !context().services.edges_retime()) {
-    head.mutable_previous()->clear_timeline();
-  }
   init_formats formats;
   for (const std::string& hash : new_inits(head, segment.tracks)) {
     const shared_bytes init = bytes_of({hash});

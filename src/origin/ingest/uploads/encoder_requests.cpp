@@ -1,6 +1,5 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 
-#include "cluster/features.h"
 #include "manifest/presentation.h"
 #include "media/cenc/encrypted_input.h"
 #include "media/codecs.h"
@@ -38,11 +37,9 @@ class init_upload final : public encoder_request {
     return std::ranges::count(head.encoders().inits(), init.hash, &encoder_init::hash) > 0;
   }
 
-  /// An init that is sent again must have the same hash at every origin, and 0.6.0 leaves a shared start in.
+  /// An init that is sent again must keep its hash, and 0.6.0 stored it with its shared start.
   void choose_form(const video_head& head) {
-    const bool all_take_it_out =
-        context().view.all_nodes_have(cluster::feature::stated_features) || is_known(head, from_zero_);
-    init_ = all_take_it_out && !is_known(head, as_sent_) ? from_zero_ : as_sent_;
+    init_ = is_known(head, as_sent_) ? as_sent_ : from_zero_;
     members_.clear();
     if (std::vector tracks =
             label_.multiplex ? media::split_init(*init_.bytes) : std::vector<media::separate_init>();
@@ -74,7 +71,7 @@ class init_upload final : public encoder_request {
       answer(known ? accepted(200) : match_has_ended(match));
     } else if (const auto unfit = unfitness(head.info().choices())) {
       answer({422, *unfit});
-    } else if ((known || !is_encrypted() || may_use(cluster::feature::protection)) && is_secure(head)) {
+    } else if ((known || !is_encrypted() || may_protect()) && is_secure(head)) {
       const encoder_init init = describe(head.info().choices());
       encoder::add_init(*head.mutable_encoders(), init);
       if (init.kind() == model::data_track ||
