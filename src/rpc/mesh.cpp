@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "io/listener.h"
 #include "rpc/mesh_link.h"
 #include "util/bytes.h"
 
@@ -21,16 +20,14 @@ constexpr std::size_t max_shared_bulk_bytes = std::size_t{96} << 10;
 
 class mesh final : public transport, public mesh_connection::observer {
  public:
-  mesh(io::loop& owner, const mesh_options& options)
-      : listener_(
-            owner, util::priority::peers, options.listen,
-            [this](io::unique_fd socket, bool out_of_files) { accept(std::move(socket), out_of_files); }),
-        context_{.owner = owner,
+  mesh(util::scheduler& owner, std::unique_ptr<mesh_network> network, const mesh_options& options)
+      : context_{.owner = owner,
                  .options = options,
-                 .source_host = io::local_address(listener_.fd()).host(),
+                 .network = std::move(network),
                  .incarnation = util::random_u64(),
                  .deliver = std::bind_front(&mesh::deliver, this)},
         sweeper_(owner) {
+    context_.network->listen(std::bind_front(&mesh::accept, this));
     sweeper_.every(sweep_period_ms, [this] { sweep(); });
   }
   ~mesh() override { flush(); }
@@ -124,19 +121,13 @@ class mesh final : public transport, public mesh_connection::observer {
     }
   }
 
-  void accept(io::unique_fd socket, bool out_of_files) {
-    if (out_of_files) {
-      mesh_metrics::connection_refused("this process has run out of files");
-      return;
-    }
+  void accept(const mesh_network::answerer& answer) {
     if (inbound_.size() >= max_inbound) {
       reject(inbound_.begin(), "too many callers at once");
     }
     const auto identity = std::make_shared<link_identity>();
-    io::tls_session session = context_.tls.accept(
-        [this, identity](std::string_view offered) { return key_for(offered, *identity); });
     inbound_.push_back(
-        {std::make_shared<mesh_connection>(context_.owner, std::move(socket), std::move(session), *this),
+        {answer([this, identity](std::string_view offered) { return key_for(offered, *identity); }, *this),
          context_.owner.now_ms(), identity});
   }
 
@@ -206,7 +197,6 @@ class mesh final : public transport, public mesh_connection::observer {
     mesh_metrics::set_open_links(open);
   }
 
-  io::listener listener_;
   mesh_context context_;
   std::array<receiver, channels.size()> receivers_;
   absl::node_hash_map<std::pair<node_id, lane>, mesh_link> links_;
@@ -217,7 +207,12 @@ class mesh final : public transport, public mesh_connection::observer {
 }  // namespace
 
 std::unique_ptr<transport> make_mesh(io::loop& owner, const mesh_options& options) {
-  return std::make_unique<mesh>(owner, options);
+  return make_mesh(owner, make_tls_network(owner, options.listen), options);
+}
+
+std::unique_ptr<transport> make_mesh(util::scheduler& clock, std::unique_ptr<mesh_network> network,
+                                     const mesh_options& options) {
+  return std::make_unique<mesh>(clock, std::move(network), options);
 }
 
 }  // namespace touchline::rpc

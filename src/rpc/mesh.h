@@ -14,6 +14,8 @@
 
 namespace touchline::rpc {
 
+class mesh_network;
+
 struct mesh_options {
   node_id self = 0;
   std::string listen;  // host:port. Outgoing connections come from the same host address.
@@ -46,5 +48,8 @@ inline std::uint64_t address_hash(std::string_view address) {
 
 /// Throws if it cannot listen.
 std::unique_ptr<transport> make_mesh(io::loop& owner, const mesh_options& options);
+/// The same links on any network, which does the listening.
+std::unique_ptr<transport> make_mesh(util::scheduler& clock, std::unique_ptr<mesh_network> network,
+                                     const mesh_options& options);
 
 }  // namespace touchline::rpc

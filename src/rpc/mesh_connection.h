@@ -1,4 +1,4 @@
-// One TLS connection between two nodes, as a sequence of frames.
+// One connection between two nodes, as a sequence of frames.
 //
 // A frame's kind is a channel, or one of the two below. The first frame in each direction is a hello.
 #pragma once
@@ -9,16 +9,22 @@
 #include <optional>
 #include <string>
 
-#include "io/loop.h"
-#include "io/stream.h"
 #include "rpc/channel.h"
 #include "rpc/frame_reader.h"
+#include "util/types.h"
 
 namespace touchline::rpc {
 
 constexpr std::uint8_t hello_kind = 0;
 constexpr std::uint8_t call_back_kind = 254;  // a hello that refuses the call, and says who will call back
 constexpr std::uint8_t goodbye_kind = 255;
+
+/// Left alone, TCP backs off for many seconds under a partition. Dialling again heals sooner.
+constexpr int max_unacknowledged_ms = 1500;
+/// Time for TCP to repeat a lost packet.
+constexpr millis max_pause_in_frame_ms = 500;
+/// About what an urgent message may find ahead of it, in this process and again in the kernel.
+constexpr std::size_t max_committed_bytes = std::size_t{192} << 10;
 
 /// Its first four fields are the same in every protocol, so that a refusal can name the peer.
 struct hello {
@@ -36,7 +42,7 @@ struct hello {
   static std::optional<hello> parse(std::uint8_t kind, std::string_view bytes, node_id self);
 };
 
-class mesh_connection final : public io::watcher, public std::enable_shared_from_this<mesh_connection> {
+class mesh_connection {
  public:
   /// It may close the connection or let go of it during any call.
   class observer {
@@ -48,36 +54,34 @@ class mesh_connection final : public io::watcher, public std::enable_shared_from
     virtual void on_room(mesh_connection& /*connection*/) {}
   };
 
-  mesh_connection(io::loop& owner, io::unique_fd socket, io::tls_session session, observer& listener);
+  explicit mesh_connection(observer& listener) : observer_(&listener) {}
+  virtual ~mesh_connection() = default;
 
   void hand_to(observer& listener) { observer_ = &listener; }
   /// Frames go out together, when the loop next turns or at flush().
-  void send(std::uint8_t kind, std::initializer_list<std::string_view> parts);
+  virtual void send(std::uint8_t kind, std::initializer_list<std::string_view> parts) = 0;
   /// Until this call, the kernel checks every second that a silent peer is still there.
-  void stop_probing();
+  virtual void stop_probing() = 0;
   /// Puts its packets ahead of bulk traffic in this host's queues, and keeps few of its bytes in the
   /// kernel's. A lone packet that is lost is repeated without TCP's doubling of the wait.
-  void prefer_low_delay();
-  void flush() { stream_.flush(); }
-  void close() { stream_.close(); }
+  virtual void prefer_low_delay() = 0;
+  virtual void flush() = 0;
+  virtual void close() = 0;
 
-  [[nodiscard]] bool connected() const { return stream_.connected(); }
+  [[nodiscard]] virtual bool connected() const = 0;
   /// Nothing can overtake a frame once it is sent here, so senders stop when this is false.
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_room() const { return queued_bytes() < max_committed_bytes; }
   /// The socket has bytes that it has not sent, or is sending again.
-  [[nodiscard]] bool backlogged() const;
+  [[nodiscard]] virtual bool backlogged() const = 0;
   /// As transport::receiving().
-  [[nodiscard]] bool receiving(channel on) const;
-  [[nodiscard]] std::size_t queued_bytes() const { return stream_.queued_bytes(); }
+  [[nodiscard]] virtual bool receiving(channel on) const = 0;
+  [[nodiscard]] virtual std::size_t queued_bytes() const = 0;
+
+ protected:
+  [[nodiscard]] observer& listener() const { return *observer_; }
 
  private:
-  void on_ready(std::uint32_t events) override;
-  void end(const std::string& cause);
-
-  io::loop& loop_;
   observer* observer_;
-  io::stream stream_;
-  frame_reader frames_;
 };
 
 std::size_t total_size(std::initializer_list<std::string_view> parts);

@@ -31,6 +31,7 @@ mesh_link::mesh_link(mesh_context& mesh, node_id peer, lane on)
     : mesh_(mesh),
       peer_(peer),
       lane_(on),
+      dialer_(mesh.network->make_dialer()),
       dial_timer_(mesh.owner),
       last_used_ms_(mesh.owner.now_ms()),
       release_timer_(mesh.owner) {}
@@ -154,23 +155,20 @@ void mesh_link::dial() {
   }
   dialled_address_ = address_hash(*address);
   dial_timer_.once(lookup_timeout_ms, [this] { fail("looking up its name timed out", 0); });
-  dialer_.dial(mesh_.owner, io::split_endpoint(*address), mesh_.source_host,
-               [this](io::unique_fd socket, const std::string& failure) {
-                 if (socket) {
-                   start_handshake(std::move(socket));
-                 } else {
-                   fail(failure, backoff_ms());
-                 }
-               });
-}
-
-void mesh_link::start_handshake(io::unique_fd socket) {
   const link_keys& keys = mesh_.options.keys().front();
   attempt_key_id_ = keys.mesh_key_id;
-  attempt_ = std::make_shared<mesh_connection>(
-      mesh_.owner, std::move(socket),
-      mesh_.tls.connect(link_identity{mesh_.options.self, keys.mesh_key_id}.text(), keys.shared_with(peer_)),
-      *this);
+  dialer_->dial(*address, link_identity{mesh_.options.self, keys.mesh_key_id}.text(), keys.shared_with(peer_),
+                *this, [this](std::shared_ptr<mesh_connection> attempt, const std::string& failure) {
+                  if (attempt) {
+                    start_handshake(std::move(attempt));
+                  } else {
+                    fail(failure, backoff_ms());
+                  }
+                });
+}
+
+void mesh_link::start_handshake(std::shared_ptr<mesh_connection> attempt) {
+  attempt_ = std::move(attempt);
   send_hello(*attempt_);
   dial_timer_.once(connect_timeout_ms, [this] {
     if (attempt_->connected()) {
@@ -247,7 +245,7 @@ bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const 
 
 void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hello& theirs) {
   dial_timer_.stop();
-  dialer_.cancel();
+  dialer_->cancel();
   drop(attempt_);
   abandon(open_);
   open_ = std::move(connection);
@@ -305,8 +303,8 @@ void mesh_link::on_end(mesh_connection& ended, const std::string& cause) {
 }
 
 void mesh_link::fail(const std::string& cause, millis retry_ms) {
-  dialer_.cancel();
-  dialer_.skip_address();
+  dialer_->cancel();
+  dialer_->skip_address();
   if (const auto waiting = std::exchange(outraced_, {}).lock()) {
     waiting->close();  // so that the peer calls again
   }

@@ -14,10 +14,9 @@
 #include <memory>
 #include <string>
 
-#include "io/dialer.h"
 #include "rpc/mesh.h"
-#include "rpc/mesh_connection.h"
 #include "rpc/mesh_metrics.h"
+#include "rpc/mesh_network.h"
 #include "rpc/send_queue.h"
 
 namespace touchline::rpc {
@@ -29,10 +28,9 @@ struct foreign_hello {
 
 /// What the links of one node share.
 struct mesh_context {
-  io::loop& owner;
+  util::scheduler& owner;
   mesh_options options;
-  io::tls_cluster tls;
-  std::string source_host;
+  std::unique_ptr<mesh_network> network;
   std::uint64_t incarnation = 0;
   std::uint64_t hellos_sent = 0;
   std::function<void(node_id from, channel on, std::string_view bytes)> deliver;
@@ -77,7 +75,7 @@ class mesh_link final : public mesh_connection::observer {
   /// Dials, unless the link is open or is being opened.
   void connect();
   void dial();
-  void start_handshake(io::unique_fd socket);
+  void start_handshake(std::shared_ptr<mesh_connection> attempt);
   void wait_for_slow_peer();
   void mark_unreachable(const std::string& cause);
   void send_hello(mesh_connection& to, std::uint8_t kind = hello_kind);
@@ -96,7 +94,7 @@ class mesh_link final : public mesh_connection::observer {
   mesh_context& mesh_;
   node_id peer_;
   lane lane_;
-  io::dialer dialer_;
+  std::unique_ptr<mesh_dialer> dialer_;
   std::shared_ptr<mesh_connection> attempt_;
   std::shared_ptr<mesh_connection> open_;
   std::shared_ptr<mesh_connection> closing_;  // after our goodbye: still read, in case a message crossed it
