@@ -313,13 +313,13 @@ json origin_status::snapshot() const {
         fmt::format("the origins are {} ms apart, but origin_rtt_ms is {}; raise it, and run 'touchline add'",
                     trip_ms, view_.map().origin_rtt_ms()));
   }
-  return {{"time", shown_time_ms()},         {"seen_by", view_.node(view_.self()).name()},
-          {"epoch", view_.map().epoch()},    {"network", std::move(network)},
-          {"sites", std::move(sites)},       {"origins", std::move(origins)},
-          {"matches", std::move(matches)},   {"lost", std::move(lost)},
-          {"etcd", std::move(etcd)},         {"problems", std::move(problems)},
-          {"unready", unready_nodes()},      {"shared_sessions", to_json(shared_sessions())},
-          {"protocol", rpc::protocol_number}};
+  return {{"time", shown_time_ms()},          {"seen_by", view_.node(view_.self()).name()},
+          {"epoch", view_.map().epoch()},     {"network", std::move(network)},
+          {"sites", std::move(sites)},        {"origins", std::move(origins)},
+          {"matches", std::move(matches)},    {"lost", std::move(lost)},
+          {"etcd", std::move(etcd)},          {"problems", std::move(problems)},
+          {"unready", unready_nodes()},       {"shared_sessions", to_json(shared_sessions())},
+          {"protocol", rpc::protocol_number}, {"nodes_of_other_protocols", facts_.foreign_peers().size()}};
 }
 
 }  // namespace touchline::admin

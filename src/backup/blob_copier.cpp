@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "backup/archive_contents.h"
-#include "backup/in_parallel.h"
 #include "util/bytes.h"
 #include "util/files.h"
+#include "util/in_parallel.h"
 
 namespace touchline::backup {
 namespace {
@@ -82,7 +82,7 @@ blob_copier::failure_map blob_copier::copy(const std::vector<std::string>& names
     (is_new ? blobs.emplace_back() : blobs[place->second]).push_back(name);
   }
   std::vector<std::string> causes(blobs.size());
-  in_parallel(blobs.size(), max_blobs_at_once, [&](std::size_t index) {
+  util::in_parallel(blobs.size(), max_blobs_at_once, [&](std::size_t index) {
     shown_.report(fmt::format("Copying video and events: file {} of {}", index + 1, blobs.size()));
     causes[index] = copy_blob(blobs[index]);
   });

@@ -13,7 +13,6 @@
 #include "backup/archive_contents.h"
 #include "backup/backup_folder.h"
 #include "backup/blob_copier.h"
-#include "backup/in_parallel.h"
 #include "backup/revocation_copy.h"
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
@@ -23,6 +22,7 @@
 #include "origin/metadata/record_keys.h"
 #include "util/file_lock.h"
 #include "util/files.h"
+#include "util/in_parallel.h"
 
 namespace touchline::backup {
 namespace {
@@ -182,8 +182,8 @@ class copier {
   origin::stored_keys read_batches(const store_dump& held, std::optional<origin::revision> as_of) {
     const std::vector<key_gap> gaps = batches_missing_from(held.keys);
     std::vector<store_dump> parts(gaps.size(), {.store = held.store, .as_of = as_of});
-    in_parallel(gaps.size(), max_ranges_at_once,
-                [&](std::size_t index) { read("feed", gaps[index], parts[index]); });
+    util::in_parallel(gaps.size(), max_ranges_at_once,
+                      [&](std::size_t index) { read("feed", gaps[index], parts[index]); });
     origin::stored_keys batches;
     for (store_dump& part : parts) {
       batches.merge(part.keys);

@@ -167,14 +167,6 @@ cluster::cluster_map maintenance::roster() {
 name_list maintenance::publish(const cluster::cluster_map& roster) {
   const util::json map = ask("GET", "/v1/cluster");
   const std::size_t known = map.at("nodes").size();
-  const auto is_of_regions = [&](const cluster::node_entry& node) { return !node.region().empty(); };
-  if (!map.contains("origin_rtt_ms") &&
-      (roster.origin_rtt_ms() > 0 || std::ranges::any_of(roster.nodes(), is_of_regions) ||
-       std::any_of(roster.nodes().begin() + std::min<int>(static_cast<int>(known), roster.nodes_size()),
-                   roster.nodes().end(), [](const auto& node) { return node.role() == cluster::origin; }))) {
-    throw std::runtime_error(
-        "these origins know nothing of regions or of new origins; upgrade every node first");
-  }
   for (int id = 0; id < std::min(static_cast<int>(known), roster.nodes_size()); ++id) {
     const util::json& node = map.at("nodes").at(id);
     if (node.at("state") == "active" && node.at("peer_address") != roster.nodes(id).peer_address() &&

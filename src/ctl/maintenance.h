@@ -28,6 +28,7 @@ class maintenance {
 
   maintenance(cluster_file file, maintenance_limits limits);
 
+  util::json status() { return ask("GET", "/v1/status"); }
   /// The machines behind these names of machines and sites.
   name_list machines(const name_list& names);
   /// Those of the map in this state, in order of id.

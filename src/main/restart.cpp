@@ -3,8 +3,10 @@
 
 #include <array>
 #include <climits>
+#include <mutex>
 
 #include "ctl/process_restart.h"
+#include "ctl/protocol_upgrade.h"
 #include "ctl/restart_lease.h"
 #include "ctl/rolling_restart.h"
 #include "main/maintenance_options.h"
@@ -19,12 +21,19 @@ struct restart_options {
   maintenance_options common;
   std::string command;
   std::size_t at_once = 0;
+  bool force = false;
 };
 
+/// Several threads may call it at once.
 void restart_locally(const std::filesystem::path& cluster_json, const std::string& name) {
+  static std::mutex file_lock;
+  std::unique_lock held(file_lock);
+  const ctl::node_record node = ctl::read_cluster_file(cluster_json).node(name);
+  held.unlock();
+  const pid_t pid = ctl::restart_here(node, cluster_json.parent_path() / "logs" / (name + ".log"));
+  held.lock();
   ctl::cluster_file file = ctl::read_cluster_file(cluster_json);
-  ctl::node_record& node = *std::ranges::find(file.nodes, name, &ctl::node_record::name);
-  node.pid = ctl::restart_here(node, cluster_json.parent_path() / "logs" / (name + ".log"));
+  std::ranges::find(file.nodes, name, &ctl::node_record::name)->pid = pid;
   ctl::write_cluster_file(cluster_json, file);
 }
 
@@ -60,18 +69,19 @@ int run(const restart_options& options) {
   }
   const auto report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); };
   ctl::restart_lease lease(file, {.holder = holder_name(lock_file), .report = report});
-  const ctl::rolling_restart steps{.at_once = options.at_once,
-                                   .confirm_lease = [&] { lease.confirm(); },
-                                   .restart =
-                                       [&](const std::string& name) {
-                                         if (options.command.empty()) {
-                                           restart_locally(options.common.cluster_json(), name);
-                                         } else {
-                                           ctl::restart_with(options.command, file.node(name));
-                                         }
-                                       },
-                                   .report = report};
-  if (const ctl::name_list left_out = steps.run(cluster, file); !left_out.empty()) {
+  const auto restart_node = [&](const std::string& name) {
+    if (options.command.empty()) {
+      restart_locally(options.common.cluster_json(), name);
+    } else {
+      ctl::restart_with(options.command, file.node(name));
+    }
+  };
+  const ctl::name_list left_out =
+      ctl::needs_protocol_upgrade(cluster.status())
+          ? ctl::protocol_upgrade{options.force, restart_node, report}.run(cluster, file)
+          : ctl::rolling_restart{options.at_once, [&] { lease.confirm(); }, restart_node, report}.run(cluster,
+                                                                                                      file);
+  if (!left_out.empty()) {
     fmt::print("Restarted all but {}. Restart those yourself, and 'touchline undrain' any that is drained.\n",
                fmt::join(left_out, ", "));
     return 1;
@@ -88,7 +98,11 @@ action declare_restart(CLI::App& app) {
                  "processes in cluster.json are restarted on this host");
   app.add_option("--at-once", options->at_once, "Edges to take out together (a tenth of them; at most half)")
       ->check(CLI::Range(1, 100000));
-  app.footer(R"(The exit status is 1 if an edge was left out, because it is drained or is not heard from.
+  app.add_flag("--force", options->force,
+               "Upgrade to another protocol although that interrupts a live match");
+  app.footer(R"(If the nodes speak an earlier protocol than this program, they are all restarted together.
+
+The exit status is 1 if an edge was left out, because it is drained or is not heard from.
 
 Examples:
   touchline restart --cluster /tmp/touchline

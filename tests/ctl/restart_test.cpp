@@ -2,12 +2,16 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <future>
 #include <list>
+#include <mutex>
 
+#include "ctl/protocol_upgrade.h"
 #include "ctl/restart_lease.h"
 #include "ctl/rolling_restart.h"
 #include "http/http_server.h"
+#include "rpc/protocol.h"
 #include "support/io_harness.h"
 #include "support/scratch_folder.h"
 
@@ -72,6 +76,10 @@ class Restart : public ::testing::Test {
       }
       json status = json::parse(R"({"network": {}, "origins": [], "sites": [{"drained": ["a", "b", "c"]}]})");
       status["etcd"] = json::parse(R"([{"name": "etcd0", "state": "ok", "answered_ms_ago": 0}])");
+      status["matches"] = matches;
+      if (protocol > 1) {
+        status["protocol"] = protocol.load();
+      }
       if (path == "/v1/status" && reports_with_deliveries > 0) {
         --reports_with_deliveries;
         status["sites"] = json::parse(
@@ -104,6 +112,28 @@ class Restart : public ::testing::Test {
     });
   }
 
+  /// A restart brings a node back with `installed`.
+  name_list upgrade(bool force, int installed = rpc::protocol_number) {
+    name_list left_out;
+    std::mutex lock;
+    const auto restart_node = [&](const std::string& name) {
+      if (name == unreachable_host) {
+        throw std::runtime_error("ssh failed");
+      }
+      const std::scoped_lock held(lock);
+      restarted.push_back(name);
+      protocol = installed;
+    };
+    serve_during([&] {
+      maintenance cluster(file, {});
+      left_out = protocol_upgrade{force, restart_node, [](const std::string&) {}}.run(cluster, file);
+    });
+    return left_out;
+  }
+
+  json matches = json::array();
+  std::atomic<int> protocol = 1;
+  std::string unreachable_host;
   io::loop loop;
   std::list<http::http_server> servers;
   cluster_file file;
@@ -219,6 +249,40 @@ TEST_F(Restart, ADrainCallsASilentMachineSafeOnlyIfItHasStopped) {
   })) << "it can still be removed";
   servers.pop_back();
   EXPECT_NO_THROW(drain());
+}
+
+TEST(ProtocolUpgrade, IsNeededWhileAnyNodeSpeaksAnEarlierProtocol) {
+  EXPECT_TRUE(needs_protocol_upgrade(json::object()));
+  EXPECT_FALSE(needs_protocol_upgrade({{"protocol", rpc::protocol_number}, {"nodes_of_other_protocols", 0}}));
+  EXPECT_TRUE(needs_protocol_upgrade({{"protocol", rpc::protocol_number}, {"nodes_of_other_protocols", 1}}));
+  EXPECT_THROW(needs_protocol_upgrade({{"protocol", rpc::protocol_number + 1}}), std::runtime_error);
+}
+
+TEST_F(Restart, AnUpgradeOfTheProtocolStopsNothingDuringAMatchUnlessItIsForced) {
+  add_origin();
+  for (const char* state : {"live", "lagging", "stalled"}) {
+    matches = {{{"name", "friendly"}, {"state", "ended"}}, {{"name", "final"}, {"state", state}}};
+    EXPECT_THAT([&] { upgrade(false); },
+                ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("interrupt final.")));
+  }
+  EXPECT_THAT(restarted, IsEmpty());
+  EXPECT_THAT(upgrade(true), IsEmpty());
+  EXPECT_THAT(restarted, ::testing::UnorderedElementsAre("origin1", "a", "b"));
+  EXPECT_THAT(commands, IsEmpty()) << "a drain would move viewers to nodes that are about to stop";
+}
+
+TEST_F(Restart, AnUpgradeGoesOnPastAHostThatItCannotReach) {
+  add_origin();
+  matches = {{{"name", "next"}, {"state", "waiting"}}};
+  unreachable_host = "a";
+  EXPECT_THAT(upgrade(false), ElementsAre("a"));
+  EXPECT_THAT(restarted, ::testing::UnorderedElementsAre("origin1", "b"));
+}
+
+TEST_F(Restart, AnUpgradeSaysSoIfTheHostsStillHaveTheEarlierRelease) {
+  add_origin();
+  EXPECT_THAT([&] { upgrade(false, 1); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("install this release")));
 }
 
 TEST_F(Restart, TheLeaseIsTakenAndGivenBack) {

@@ -7,7 +7,7 @@
 #include <future>
 #include <vector>
 
-namespace touchline::backup {
+namespace touchline::util {
 
 /// Runs `task` for each index below `count`, in order, on that many threads.
 inline void in_parallel(std::size_t count, std::size_t threads,
@@ -24,4 +24,4 @@ inline void in_parallel(std::size_t count, std::size_t threads,
   std::ranges::for_each(workers, &std::future<void>::get);
 }
 
-}  // namespace touchline::backup
+}  // namespace touchline::util
