@@ -83,7 +83,7 @@ class origin_status {
 
  private:
   static constexpr millis silent_after_ms = 3 * status_period_ms;
-  /// Other nodes take up to a second to connect to an origin that has restarted.
+  /// Other nodes take up to two seconds to connect to an origin that has restarted.
   static constexpr millis warm_up_ms = silent_after_ms + 1000;
   /// Totals are promised within 30 s.
   static constexpr millis stale_totals_ms = 20'000;

@@ -25,7 +25,8 @@ class mesh final : public transport, public mesh_connection::observer {
                  .options = options,
                  .network = std::move(network),
                  .incarnation = util::random_u64(),
-                 .deliver = std::bind_front(&mesh::deliver, this)},
+                 .deliver = std::bind_front(&mesh::deliver, this),
+                 .on_reached = std::bind_front(&mesh::end_backoffs, this)},
         sweeper_(owner) {
     context_.network->listen(std::bind_front(&mesh::accept, this));
     sweeper_.every(sweep_period_ms, [this] { sweep(); });
@@ -97,6 +98,14 @@ class mesh final : public transport, public mesh_connection::observer {
 
   mesh_link& link_to(node_id peer, lane on) {
     return links_.try_emplace({peer, on}, context_, peer, on).first->second;
+  }
+
+  void end_backoffs(node_id peer) {
+    for (const lane on : {lane::control, lane::bulk}) {
+      if (const auto found = links_.find({peer, on}); found != links_.end()) {
+        found->second.end_backoff();
+      }
+    }
   }
 
   /// A little bulk traffic holds nothing up, so it shares the control lane's connection and its packets.

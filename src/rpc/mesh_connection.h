@@ -11,6 +11,7 @@
 
 #include "rpc/channel.h"
 #include "rpc/frame_reader.h"
+#include "rpc/link_pace.h"
 #include "util/types.h"
 
 namespace touchline::rpc {
@@ -19,8 +20,10 @@ constexpr std::uint8_t hello_kind = 0;
 constexpr std::uint8_t call_back_kind = 254;  // a hello that refuses the call, and says who will call back
 constexpr std::uint8_t goodbye_kind = 255;
 
-/// Left alone, TCP backs off for many seconds under a partition. Dialling again heals sooner.
-constexpr int max_unacknowledged_ms = 1500;
+/// A connection is closed once its bytes have been unacknowledged for so long. Until then it is only slow.
+constexpr int max_unacknowledged_ms = 15'000;
+/// TCP doubles its wait after each loss. This caps that, so a kept connection works soon after a cut heals.
+constexpr int max_retransmit_wait_ms = 1000;
 /// Time for TCP to repeat a lost packet.
 constexpr millis max_pause_in_frame_ms = 500;
 /// About what an urgent message may find ahead of it, in this process and again in the kernel.
@@ -76,6 +79,7 @@ class mesh_connection {
   /// As transport::receiving().
   [[nodiscard]] virtual bool receiving(channel on) const = 0;
   [[nodiscard]] virtual std::size_t queued_bytes() const = 0;
+  [[nodiscard]] virtual write_progress progress() const = 0;
 
  protected:
   [[nodiscard]] observer& listener() const { return *observer_; }

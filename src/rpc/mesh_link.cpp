@@ -10,12 +10,17 @@ namespace touchline::rpc {
 namespace {
 
 constexpr millis lookup_timeout_ms = 10'000;
-constexpr millis connect_timeout_ms = 700;  // under the second that the kernel waits to repeat a SYN
-constexpr millis prompt_handshake_ms = 2000;
-constexpr millis backoff_step_ms = 200;
-constexpr millis max_backoff_ms = 1000;
+/// A peer that has not answered the SYN by then is unreachable. The dial goes on, since it may only be slow.
+constexpr millis prompt_connect_ms = 700;
+constexpr millis connect_timeout_ms = 2500;
+constexpr millis first_backoff_ms = 125;
+constexpr int backoff_doublings = 4;
+/// A message that has waited for so long is stale: its sender has repeated it, or has given up.
 constexpr millis max_waiting_ms = 2000;
-constexpr millis max_idle_ms = 60'000;
+/// How often a connection's pace is sampled. All links share these ticks, and so the loop's wakings.
+constexpr millis sample_period_ms = 300;
+constexpr millis catching_up_sample_ms = 100;
+constexpr millis max_idle_ms = 30'000;
 constexpr const char* moved = "it has moved to another address";
 
 void drop(std::shared_ptr<mesh_connection>& connection) {
@@ -34,12 +39,13 @@ mesh_link::mesh_link(mesh_context& mesh, node_id peer, lane on)
       dialer_(mesh.network->make_dialer()),
       dial_timer_(mesh.owner),
       last_used_ms_(mesh.owner.now_ms()),
+      pace_timer_(mesh.owner),
       release_timer_(mesh.owner) {}
 
 bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) {
   last_used_ms_ = mesh_.owner.now_ms();
   if (open_ && may_be_old_host(peer_hello_)) {
-    fail(moved, 0);
+    fail(moved);
   }
   const std::size_t size = total_size(parts);
   if (size > max_frame_bytes || queued_bytes(on) >= max_queued_bytes(lane_)) {
@@ -50,8 +56,8 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
   mesh_.metrics.sent(on, size);
   const bool to_self = peer_ == mesh_.options.self;
   const millis delay_ms = mesh_.options.delay_ms_to && !to_self ? mesh_.options.delay_ms_to(peer_) : 0;
-  if (open_ && open_->has_room() && waiting_.size() == 0 && delay_ms <= 0) {
-    open_->send(static_cast<std::uint8_t>(on), parts);
+  if (may_write() && waiting_.size() == 0 && delay_ms <= 0) {
+    write(on, parts);
   } else {
     hold(delay_ms, on, parts);
   }
@@ -61,9 +67,39 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
 }
 
 void mesh_link::connect() {
-  if (!open_ && peer_ != mesh_.options.self && !dial_timer_.pending()) {
+  if (!open_ && peer_ != mesh_.options.self && !dial_timer_.pending() && !dial_ticket_) {
     dial();
   }
+}
+
+bool mesh_link::may_write() const {
+  return open_ && open_->has_room() && !(drops_stale() && pace_.behind());
+}
+
+void mesh_link::write(channel on, std::initializer_list<std::string_view> parts) {
+  open_->send(static_cast<std::uint8_t>(on), parts);
+  if (!pace_timer_.pending()) {
+    pace_timer_.once(mesh_.owner.next_tick_in_ms(sample_period_ms), [this] { watch_pace(); });
+  }
+}
+
+void mesh_link::watch_pace() {
+  if (!open_) {
+    return;
+  }
+  const bool was_stalled = pace_.stalled();
+  pace_.sample(open_->progress(), mesh_.owner.now_ms());
+  if (pace_.stalled() && !was_stalled) {
+    mesh_.metrics.stalled();
+    mark_unreachable("it has acknowledged nothing for a while");
+  } else if (was_stalled && !pace_.stalled()) {
+    mark_reached();
+  }
+  if (!pace_.idle()) {
+    pace_timer_.once(mesh_.owner.next_tick_in_ms(pace_.behind() ? catching_up_sample_ms : sample_period_ms),
+                     [this] { watch_pace(); });
+  }
+  release_waiting();
 }
 
 void mesh_link::hold(millis delay_ms, channel on, std::initializer_list<std::string_view> parts) {
@@ -82,25 +118,21 @@ void mesh_link::release_waiting() {
   release_timer_.stop();
   const millis now_ms = mesh_.owner.now_ms();
   const bool to_self = peer_ == mesh_.options.self;
-  const millis wait_ms = open_ || to_self ? 0 : max_waiting_ms;
-  const auto is_blocked = [this] { return open_ && !open_->has_room(); };
+  const auto can_send = [&] { return to_self || may_write(); };
+  while (!to_self && drops_stale() && waiting_.pop_due(now_ms - max_waiting_ms)) {
+    mesh_.metrics.expired();
+    ++mesh_.losses[peer_];
+  }
   // Counted first, since a receiver may add more.
-  for (auto left = waiting_.size(); left > 0 && !is_blocked(); --left) {
-    const std::optional<send_queue::message> next = waiting_.pop_due(now_ms - wait_ms);
+  for (auto left = waiting_.size(); left > 0 && can_send(); --left) {
+    const std::optional<send_queue::message> next = waiting_.pop_due(now_ms);
     if (!next) {
       break;
     }
-    if (to_self) {
-      mesh_.deliver(peer_, next->on, next->bytes);
-    } else if (open_) {
-      open_->send(static_cast<std::uint8_t>(next->on), {next->bytes});
-    } else {
-      mesh_.metrics.expired();
-      ++mesh_.losses[peer_];
-    }
+    to_self ? mesh_.deliver(peer_, next->on, next->bytes) : write(next->on, {next->bytes});
   }
-  if (const auto due_ms = waiting_.first_due_ms(); due_ms && !is_blocked()) {
-    release_timer_.once(*due_ms + wait_ms - now_ms, [this] { release_waiting(); });
+  if (const auto due_ms = waiting_.first_due_ms(); due_ms && (can_send() || drops_stale())) {
+    release_timer_.once(*due_ms + (can_send() ? 0 : max_waiting_ms) - now_ms, [this] { release_waiting(); });
   }
   report_if_drained();
 }
@@ -148,13 +180,41 @@ void mesh_link::abandon(std::shared_ptr<mesh_connection>& connection) {
 }
 
 void mesh_link::dial() {
+  leave_dial_queue();
+  if (mesh_.dials.try_take()) {
+    start_dial();
+    return;
+  }
+  dial_ticket_ = mesh_.dials.wait(failures_, [this] {
+    dial_ticket_.reset();
+    start_dial();
+  });
+}
+
+void mesh_link::leave_dial_queue() {
+  if (const auto place = std::exchange(dial_ticket_, std::nullopt)) {
+    mesh_.dials.cancel(*place);
+  }
+}
+
+void mesh_link::end_backoff() {
+  if (failures_ > 0 && !open_ && !dialling_) {
+    failures_ = 0;
+    dial_timer_.stop();
+    dial();
+  }
+}
+
+void mesh_link::start_dial() {
+  dialling_ = true;
+  mesh_.metrics.dialled();
   const std::optional<std::string> address = mesh_.options.address_of(peer_);
   if (!address) {
-    fail("its address is not known yet", backoff_ms());
+    fail("its address is not known yet");
     return;
   }
   dialled_address_ = address_hash(*address);
-  dial_timer_.once(lookup_timeout_ms, [this] { fail("looking up its name timed out", 0); });
+  dial_timer_.once(lookup_timeout_ms, [this] { fail("looking up its name timed out"); });
   const link_keys& keys = mesh_.options.keys().front();
   attempt_key_id_ = keys.mesh_key_id;
   dialer_->dial(*address, link_identity{mesh_.options.self, keys.mesh_key_id}.text(), keys.shared_with(peer_),
@@ -162,7 +222,7 @@ void mesh_link::dial() {
                   if (attempt) {
                     start_handshake(std::move(attempt));
                   } else {
-                    fail(failure, backoff_ms());
+                    fail(failure);
                   }
                 });
 }
@@ -170,20 +230,19 @@ void mesh_link::dial() {
 void mesh_link::start_handshake(std::shared_ptr<mesh_connection> attempt) {
   attempt_ = std::move(attempt);
   send_hello(*attempt_);
-  dial_timer_.once(connect_timeout_ms, [this] {
-    if (attempt_->connected()) {
-      dial_timer_.once(prompt_handshake_ms, [this] { wait_for_slow_peer(); });
-    } else {
-      fail("connecting timed out", 0);
+  dial_timer_.once(prompt_connect_ms, [this] {
+    if (!attempt_->connected()) {
+      mark_unreachable("connecting is slow");
     }
+    dial_timer_.once(connect_timeout_ms - prompt_connect_ms,
+                     [this] { attempt_->connected() ? wait_for_slow_peer() : fail("connecting timed out"); });
   });
 }
 
 void mesh_link::wait_for_slow_peer() {
   // Its kernel answers, so it is frozen or short of CPU. Starting again would only give it more to do.
   mark_unreachable("the handshake is slow");
-  dial_timer_.once(mesh_.options.handshake_timeout_ms,
-                   [this] { fail("the handshake timed out", backoff_ms()); });
+  dial_timer_.once(mesh_.options.handshake_timeout_ms, [this] { fail("the handshake timed out"); });
 }
 
 void mesh_link::send_hello(mesh_connection& to, std::uint8_t kind) {
@@ -245,6 +304,10 @@ bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const 
 
 void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hello& theirs) {
   dial_timer_.stop();
+  leave_dial_queue();
+  if (std::exchange(dialling_, false)) {
+    mesh_.dials.give_back();
+  }
   dialer_->cancel();
   drop(attempt_);
   abandon(open_);
@@ -255,10 +318,10 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
   }
   peer_hello_ = theirs;
   failures_ = 0;
+  pace_ = {};
   mesh_.metrics.opened();
-  if (mesh_.unreachable.erase(peer_) > 0) {
-    log::info("peer reached", {{"peer", peer_}});
-  }
+  mark_reached();
+  mesh_.on_reached(peer_);
   release_waiting();
 }
 
@@ -266,7 +329,7 @@ void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_v
   if (&from == attempt_.get()) {
     const auto theirs = hello::parse(kind == call_back_kind ? hello_kind : kind, bytes, mesh_.options.self);
     if (!theirs) {
-      fail("it answered with the wrong hello", backoff_ms());
+      fail("it answered with the wrong hello");
       return;
     }
     answered_address_ = dialled_address_;
@@ -278,10 +341,10 @@ void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_v
       open_key_id_ = attempt_key_id_;
       establish(std::exchange(attempt_, nullptr), *theirs);
     } else {
-      fail(refusal, backoff_ms());
+      fail(refusal);
     }
   } else if (may_be_old_host(peer_hello_)) {
-    fail(moved, 0);
+    fail(moved);
   } else if (kind != goodbye_kind) {
     last_used_ms_ = mesh_.owner.now_ms();
     mesh_.deliver(peer_, static_cast<channel>(kind), bytes);
@@ -298,11 +361,13 @@ void mesh_link::on_end(mesh_connection& ended, const std::string& cause) {
   if (&ended == closing_.get()) {
     drop(closing_);
   } else {
-    fail(cause, backoff_ms());
+    fail(cause);
   }
 }
 
-void mesh_link::fail(const std::string& cause, millis retry_ms) {
+void mesh_link::fail(const std::string& cause) {
+  leave_dial_queue();
+  dialling_ = false;
   dialer_->cancel();
   dialer_->skip_address();
   if (const auto waiting = std::exchange(outraced_, {}).lock()) {
@@ -310,10 +375,10 @@ void mesh_link::fail(const std::string& cause, millis retry_ms) {
   }
   drop(attempt_);
   abandon(open_);
-  ++failures_;
   mesh_.metrics.failed();
   mark_unreachable(cause);
-  dial_timer_.once(retry_ms, [this] { dial(); });
+  dial_timer_.once(backoff_ms(), [this] { dial(); });
+  failures_ = std::min(failures_ + 1, backoff_doublings);
   release_timer_.once(0, [this] { release_waiting(); });
 }
 
@@ -323,8 +388,14 @@ void mesh_link::mark_unreachable(const std::string& cause) {
   }
 }
 
+void mesh_link::mark_reached() {
+  if (mesh_.unreachable.erase(peer_) > 0) {
+    log::info("peer reached", {{"peer", peer_}});
+  }
+}
+
 millis mesh_link::backoff_ms() const {
-  const millis ceiling_ms = std::clamp(failures_ * backoff_step_ms, backoff_step_ms / 4, max_backoff_ms);
+  const millis ceiling_ms = first_backoff_ms << failures_;
   return ceiling_ms - static_cast<millis>(util::random_u64() % static_cast<std::uint64_t>(ceiling_ms / 2));
 }
 

@@ -4,8 +4,11 @@
 // - When both ends dial at once, the lower node id's connection wins.
 // - A newer call from the peer replaces the open connection: the peer has restarted, or has given up on it.
 // - A node that has moved is heard from its former address no more.
-// - A broken link is dialled again until it has been idle for long, so `unreachable` clears by itself.
-// - Messages wait here, by channel, while the connection is backlogged, so that urgent ones can overtake.
+// - Slow is not dead. A stalled connection makes its peer `unreachable`, but is kept (max_unacknowledged_ms).
+// - A broken link is dialled again until it has been idle for long, so `unreachable` clears by itself. Dials
+//   back off, and share the node's budget. A call from the peer needs neither, so it heals the link at once.
+// - Messages wait here, by channel, while the connection is backlogged or behind, so that urgent ones can
+//   overtake and stale ones can be dropped.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,6 +17,7 @@
 #include <memory>
 #include <string>
 
+#include "rpc/dial_budget.h"
 #include "rpc/mesh.h"
 #include "rpc/mesh_metrics.h"
 #include "rpc/mesh_network.h"
@@ -38,12 +42,16 @@ struct mesh_context {
   absl::flat_hash_set<node_id> unreachable;
   absl::flat_hash_map<node_id, std::uint64_t> losses;
   absl::flat_hash_map<node_id, foreign_hello> foreign;
+  /// A link to the peer has opened.
+  std::function<void(node_id)> on_reached;
+  dial_budget dials{owner};
   mesh_metrics metrics;
 };
 
 class mesh_link final : public mesh_connection::observer {
  public:
   mesh_link(mesh_context& mesh, node_id peer, lane on);
+  ~mesh_link() override { leave_dial_queue(); }
 
   bool send(channel on, std::initializer_list<std::string_view> parts);
   void flush();
@@ -55,6 +63,8 @@ class mesh_link final : public mesh_connection::observer {
   /// The peer has dialled. False if this link would rather keep what it has.
   bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
              const std::string& mesh_key_id);
+  /// The peer's other lane has opened, so this one need not wait out its pause.
+  void end_backoff();
   /// Says goodbye if the connection is under a mesh key that has been retired. The next call hangs up.
   void close_if_key_is_gone();
   /// Says goodbye if the link has long been idle. True once it can be destroyed.
@@ -74,19 +84,29 @@ class mesh_link final : public mesh_connection::observer {
   void abandon(std::shared_ptr<mesh_connection>& connection);
   /// Dials, unless the link is open or is being opened.
   void connect();
+  /// Once the budget allows.
   void dial();
+  void leave_dial_queue();
+  void start_dial();
   void start_handshake(std::shared_ptr<mesh_connection> attempt);
   void wait_for_slow_peer();
   void mark_unreachable(const std::string& cause);
+  void mark_reached();
   void send_hello(mesh_connection& to, std::uint8_t kind = hello_kind);
   /// Empty if the two nodes may exchange messages.
   [[nodiscard]] std::string refusal_of(const hello& theirs);
   void establish(std::shared_ptr<mesh_connection> connection, const hello& theirs);
-  void fail(const std::string& cause, millis retry_ms);
+  void fail(const std::string& cause);
   [[nodiscard]] millis backoff_ms() const;
 
+  void write(channel on, std::initializer_list<std::string_view> parts);
+  /// It runs for as long as the connection has unacknowledged bytes.
+  void watch_pace();
+  /// Messages are not worth delivering late. Bulk traffic is, for as long as it moves.
+  [[nodiscard]] bool drops_stale() const { return !open_ || lane_ == lane::control || pace_.stalled(); }
+  [[nodiscard]] bool may_write() const;
   void hold(millis delay_ms, channel on, std::initializer_list<std::string_view> parts);
-  /// Sends the waiting messages that are due and have room, and drops those that no connection came for.
+  /// Sends the waiting messages that are due and have room, and drops those that are stale.
   void release_waiting();
   void report_if_drained();
   [[nodiscard]] std::size_t total_queued_bytes() const;
@@ -105,10 +125,15 @@ class mesh_link final : public mesh_connection::observer {
   std::uint64_t answered_address_ = 0;      // of the last call that was answered, if only by a refusal
   std::uint64_t answered_incarnation_ = 0;  // likewise
   hello peer_hello_;                        // on the newest connection that opened
-  util::timer dial_timer_;                  // pending from the first dial until a connection opens
+  // From the first dial until a connection opens, the link has either this timer or a place in the queue.
+  util::timer dial_timer_;
+  std::optional<dial_budget::ticket> dial_ticket_;
+  bool dialling_ = false;  // with a token
   int failures_ = 0;
   millis last_used_ms_;
 
+  link_pace pace_;
+  util::timer pace_timer_;
   send_queue waiting_;
   bool was_congested_ = false;  // since it last drained
   util::timer release_timer_;

@@ -19,7 +19,11 @@ prometheus::Counter& refusals() {
 }  // namespace
 
 mesh_metrics::mesh_metrics()
-    : opened_(util::counter("touchline_mesh_opened_total", "Connections opened with other nodes.")),
+    : dialled_(util::counter("touchline_mesh_dials_total", "Calls made to other nodes.")),
+      stalled_(
+          util::counter("touchline_mesh_stalls_total",
+                        "Times that a node acknowledged nothing for 1.5 s, and its connection was kept.")),
+      opened_(util::counter("touchline_mesh_opened_total", "Connections opened with other nodes.")),
       failed_(util::counter("touchline_mesh_failures_total", "Connections to nodes that failed or broke.")),
       expired_(drops("unreachable")) {
   drops("queue_full");

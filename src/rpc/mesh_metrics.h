@@ -16,6 +16,8 @@ class mesh_metrics {
 
   void sent(channel on, std::size_t bytes) { count(sent_, on, bytes); }
   void received(channel on, std::size_t bytes) { count(received_, on, bytes); }
+  void dialled() { dialled_.Increment(); }
+  void stalled() { stalled_.Increment(); }
   void opened() { opened_.Increment(); }
   void failed() { failed_.Increment(); }
   /// A message waited too long for its connection.
@@ -37,6 +39,8 @@ class mesh_metrics {
 
   traffic_by_channel sent_;
   traffic_by_channel received_;
+  prometheus::Counter& dialled_;
+  prometheus::Counter& stalled_;
   prometheus::Counter& opened_;
   prometheus::Counter& failed_;
   prometheus::Counter& expired_;

@@ -1,6 +1,8 @@
 // The mesh's connections as TLS 1.3 over TCP.
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include "io/dialer.h"
 #include "io/listener.h"
@@ -13,6 +15,9 @@ namespace touchline::rpc {
 namespace {
 
 constexpr int interactive_priority = 6;  // TC_PRIO_INTERACTIVE, the highest that needs no privilege
+/// TCP_RTO_MAX_MS, of Linux 6.15. Earlier kernels ignore it, and wait up to half as long as the cut has
+/// lasted.
+constexpr int tcp_rto_max_ms = 44;
 
 class tls_connection final : public mesh_connection,
                              public io::watcher,
@@ -30,6 +35,7 @@ class tls_connection final : public mesh_connection,
   [[nodiscard]] bool backlogged() const override;
   [[nodiscard]] bool receiving(channel on) const override;
   [[nodiscard]] std::size_t queued_bytes() const override { return stream_.queued_bytes(); }
+  [[nodiscard]] write_progress progress() const override;
 
  private:
   void on_ready(std::uint32_t events) override;
@@ -44,6 +50,7 @@ tls_connection::tls_connection(io::loop& owner, io::unique_fd socket, io::tls_se
                                observer& listener)
     : mesh_connection(listener), loop_(owner), stream_(owner.peer_poller(), *this) {
   io::set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, max_unacknowledged_ms);
+  io::set_option(socket.get(), IPPROTO_TCP, tcp_rto_max_ms, max_retransmit_wait_ms);
   io::set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1);
   io::set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 1);
   io::set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -62,6 +69,15 @@ void tls_connection::prefer_low_delay() {
 
 bool tls_connection::backlogged() const {
   return io::is_backlogged(stream_.fd());
+}
+
+write_progress tls_connection::progress() const {
+  // In this order, so that an acknowledgement between the two cannot count as a byte that is still to go.
+  const std::uint64_t acknowledged =
+      io::progress_of(stream_.fd()).value_or(io::tcp_progress()).acknowledged_bytes;
+  int in_kernel = 0;
+  ioctl(stream_.fd(), SIOCOUTQ, &in_kernel);
+  return {acknowledged + static_cast<std::uint64_t>(in_kernel) + stream_.queued_bytes(), acknowledged};
 }
 
 bool tls_connection::receiving(channel on) const {

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "io/tcp_info.h"
 #include "rpc/mesh_connection.h"
 #include "support/io_harness.h"
 #include "util/metrics.h"
@@ -141,23 +142,49 @@ TEST_F(Mesh, NoticesADeadPeerAndFindsItAgainUnasked) {
   ASSERT_TRUE(delivered(2, 2));
 }
 
-TEST_F(Mesh, ALinkThatGoesSilentIsGivenUpAndDialledAgain) {
+TEST_F(Mesh, ALinkThatGoesSilentIsSuspectedButKeptAndItsStaleMessagesAreDropped) {
   start(2);
   start(1).send(2, channel::feed, "before");
   ASSERT_TRUE(delivered(2, 1));
+  const double dials_before = counted("touchline_mesh_dials_total");
   const std::vector<int> deafened = deafen(address(2));
   if (deafened.empty()) {
     GTEST_SKIP() << "this user may not filter a TCP socket";
   }
-  nodes[1]->send(2, channel::feed, "lost");
+  nodes[1]->send(2, channel::feed, "on its way");
   ASSERT_TRUE(run_until(events, [&] { return nodes[1]->unreachable(2); }));
-  run_for(events, 1000);
-  // Only the listener hears again, so the old connection cannot be what heals.
-  io::set_option(deafened.front(), SOL_SOCKET, SO_DETACH_FILTER, 0);
+  nodes[1]->send(2, channel::feed, "stale");
+  ASSERT_TRUE(run_until(events, [&] { return nodes[1]->losses(2) > 0; }));
+  for (const int fd : deafened) {
+    io::set_option(fd, SOL_SOCKET, SO_DETACH_FILTER, 0);
+  }
   ASSERT_TRUE(run_until(events, [&] { return !nodes[1]->unreachable(2); }));
   nodes[1]->send(2, channel::feed, "after");
-  ASSERT_TRUE(delivered(2, 2));
-  EXPECT_THAT(inbox[2], ElementsAre("before", "after"));
+  ASSERT_TRUE(delivered(2, 3));
+  EXPECT_THAT(inbox[2], ElementsAre("before", "on its way", "after"));
+  EXPECT_EQ(counted("touchline_mesh_dials_total"), dials_before);
+}
+
+TEST_F(Mesh, MessagesOfOneTurnShareAPacket) {
+  start(2);
+  start(1).send(2, channel::feed, "connect");
+  ASSERT_TRUE(delivered(2, 1));
+  const auto packets_sent = [this] {
+    std::uint32_t total = 0;
+    for (int fd = 0; fd < 256; ++fd) {
+      const io::socket_address local = io::local_address(fd);
+      if (local.host() == host && fmt::format("{}:{}", host, local.port()) != address(2)) {
+        total += io::progress_of(fd).value_or(io::tcp_progress()).packets_sent;
+      }
+    }
+    return total;
+  };
+  const std::uint32_t before = packets_sent();
+  for (const channel on : {channel::health, channel::sessions, channel::feed_bulk, channel::feed}) {
+    nodes[1]->send(2, on, "small");
+  }
+  ASSERT_TRUE(delivered(2, 3));
+  EXPECT_EQ(packets_sent() - before, 1U);
 }
 
 TEST_F(Mesh, WaitsForAFrozenPeerInsteadOfDiallingItAgain) {
