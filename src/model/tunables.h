@@ -54,13 +54,9 @@ inline count batches_ahead({"batches_ahead", 5, "batches", 2, 100,
                             "Live work that a thread may hold if the machine has more cores than threads. It "
                             "then works on while the loop writes or waits for a core."});
 inline duration review_every_ms({"review_every_ms", 25, "ms", 1, 200,
-                                 "How often a burst's deadlines and late peers are looked at, and its small "
-                                 "composites are sent to site peers."});
+                                 "How often a burst's deadlines and late peers are looked at."});
 inline util::tunable<std::size_t> cache_mib(
     {"cache_mib", 256, "MiB", 1, 65'536, "Composites and their sources. The least recently used go first."});
-inline ratio sharing_mbit_s({"sharing_mbit_s", 1000, "Mbit/s", 1, 1e9,
-                             "A composite is rendered on every machine that wants it if sending it at this "
-                             "speed would take longer."});
 inline ratio unseen_video_mbit_s(
     {"unseen_video_mbit_s", 6.2, "Mbit/s", 0, 1000,
      "What a viewer reserves until its match's first segment, if the catalogue has no max_kbit_s."});

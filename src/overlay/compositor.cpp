@@ -130,9 +130,13 @@ compositor::compositor(const model::match_info& match, const model::seal& sealed
 
 compositor::~compositor() = default;
 
-std::string compositor::composite(combination choice) const {
+std::string compositor::head(combination choice) const {
   const std::string descriptor = prepared_->texts.of(choice);
-  return prepared_->assemble(descriptor, prepared_->prove(descriptor, true), *prepared_->base);
+  return prepared_->assemble(descriptor, prepared_->prove(descriptor, true), {});
+}
+
+std::string compositor::composite(combination choice) const {
+  return head(choice) + *prepared_->base;
 }
 
 std::string compositor::box(combination choice) const {

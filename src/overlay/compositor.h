@@ -20,9 +20,12 @@ class compositor {
              std::shared_ptr<part_proofs> proofs = nullptr, int part = 0);
   ~compositor();
 
-  /// emsg(overlay) followed by the base. This is the expensive call. `choice` must be in the catalogue.
+  /// A composite is this emsg(overlay), followed by the base. This is the expensive call. `choice` must be in
+  /// the catalogue.
+  [[nodiscard]] std::string head(combination choice) const;
   [[nodiscard]] std::string composite(combination choice) const;
-  /// That composite's first box. It makes no video, so it takes the match's rounds whatever the base's size.
+  /// The bytes of head(), for a composite that has no video. It takes the match's rounds whatever the base's
+  /// size.
   [[nodiscard]] std::string box(combination choice) const;
   /// A composite with the plain descriptor, at one round.
   [[nodiscard]] std::string plain() const;

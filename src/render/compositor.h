@@ -12,15 +12,18 @@
 namespace touchline::render {
 
 /// An object's bytes, in order. A buffer may be part of many objects.
-using buffer_chain = absl::InlinedVector<shared_bytes, 1>;
+using buffer_chain = absl::InlinedVector<shared_bytes, 2>;
 
-/// Both calls throw if they fail, which costs that one object.
+/// render() and plain() throw if they fail, which costs that one object.
 class prepared_source {
  public:
   virtual ~prepared_source() = default;
 
   /// The expensive call. It runs on compositing threads, several at once.
   [[nodiscard]] virtual buffer_chain render(combination variant) const = 0;
+  /// What follows render()'s bytes in every variant, or null. Each machine has it already, so it is neither
+  /// copied into an object nor sent to a site peer.
+  [[nodiscard]] virtual shared_bytes tail() const { return nullptr; }
   /// What is sent when there is no time for that. It runs on the loop, once.
   [[nodiscard]] virtual buffer_chain plain() const = 0;
   /// render() has nothing left to draw, and costs what plain() does. So it runs on the loop, and is never

@@ -9,16 +9,18 @@ class metadata_source final : public prepared_source {
  public:
   metadata_source(const model::match_info& match, const model::seal& sealed, shared_bytes base,
                   std::shared_ptr<overlay::part_proofs> proofs, const source_key& key)
-      : overlays_(match, sealed, std::move(base), std::move(proofs), key.part), boxes_only_(key.boxes_only) {}
+      : overlays_(match, sealed, base, std::move(proofs), key.part),
+        video_(key.boxes_only ? nullptr : std::move(base)) {}
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
-    return {share(boxes_only_ ? overlays_.box(variant) : overlays_.composite(variant))};
+    return {share(video_ ? overlays_.head(variant) : overlays_.box(variant))};
   }
+  [[nodiscard]] shared_bytes tail() const override { return video_; }
   [[nodiscard]] buffer_chain plain() const override { return {share(overlays_.plain())}; }
 
  private:
   overlay::compositor overlays_;
-  bool boxes_only_;
+  shared_bytes video_;
 };
 
 }  // namespace

@@ -12,7 +12,7 @@ bool in_use(const source& held) {
          std::ranges::any_of(held.objects, [](const auto& each) { return each.second.awaited(); });
 }
 
-/// A burst's table had room for the peers' objects too, most of which are gone once they are delivered.
+/// A burst's table had room for spliced objects and parts too, which are gone once they are delivered.
 void shrink(source& held) {
   if (held.arrived() && !held.open && held.objects.bucket_count() > 3 * held.objects.size()) {
     held.objects.rehash(0);
@@ -94,7 +94,8 @@ void object_store::evict() {
     }
     bytes_ -= std::exchange(held.bytes, 0);
     if (in_use(held)) {
-      erase_if(held.objects, [](const auto& each) { return !each.second.body.empty(); });
+      erase_if(held.objects,
+               [](const auto& each) { return !each.second.body.empty() && !each.second.awaited(); });
     } else {
       sources_.erase(*oldest);
     }

@@ -14,7 +14,7 @@ namespace touchline::render {
 using waiter = std::uint64_t;
 
 struct object {
-  buffer_chain body;  // empty until it is ready
+  buffer_chain body;  // empty until it is ready, and without its source's tail
   deadline due;       // unset until its source has arrived
 
   // Who waits for it.
@@ -25,7 +25,7 @@ struct object {
 
   // Where it is coming from. A hedged object comes from both.
   std::optional<node_id> upstream;
-  std::uint32_t viewers_reported = 0;  // to the upstream
+  std::uint32_t viewers_reported = 0;  // to the upstream, or to the scheduler
   millis requested_ms = 0;             // on the clock that leaves out stalls
   bool render_here = false;
   std::optional<render_scheduler::rank> job;

@@ -75,13 +75,18 @@ void owner_table::build_roster() {
 }
 
 node_id owner_table::choose(combination variant, const model::catalogue& choices) const {
-  const node_id owner = owner_of(variant, choices, roster_, [this](node_id each) { return usable(each); });
+  const node_id owner = owner_of(variant, choices, roster_, [this](node_id each) {
+    return health_.panicking() ? !is_ejected(each) : usable(each);
+  });
   return usable(owner) ? owner : view_.self();
 }
 
+bool owner_table::is_ejected(node_id machine) const {
+  return std::ranges::find(ejected_, machine) != ejected_.end();
+}
+
 bool owner_table::usable(node_id machine) const {
-  return std::ranges::find(ejected_, machine) == ejected_.end() &&
-         (machine == view_.self() || health_.responsive(machine));
+  return !is_ejected(machine) && (machine == view_.self() || health_.responsive(machine));
 }
 
 void owner_table::report_slowdown(node_id machine, double slowdown) {
@@ -90,6 +95,9 @@ void owner_table::report_slowdown(node_id machine, double slowdown) {
 }
 
 void owner_table::eject_outliers() {
+  if (health_.panicking()) {
+    return;
+  }
   peers_[view_.self()].slowdown = own_slowdown_();
   std::vector<std::pair<double, node_id>> ranked;
   for (const node_id machine : view_.machines_of(view_.own_site())) {

@@ -1,5 +1,6 @@
 // Chooses the site peer that renders a variant, leaving out those that are down and the site's slow outliers.
 // Every machine reports its own slowdown and applies the same rule, so a slow one stops using itself too.
+// In panic no variant changes its owner, and those of an owner that seems down are rendered here.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -29,6 +30,7 @@ class owner_table {
     double slowdown = 0;        // likewise
   };
 
+  [[nodiscard]] bool is_ejected(node_id machine) const;
   void announce();
   void build_roster();
   void eject_outliers();

@@ -1,12 +1,9 @@
 #include "render/peer_channel.h"
 
-#include "model/tunables.h"
+#include <algorithm>
 
 namespace touchline::render {
 namespace {
-
-/// A larger object fills its own packets, and should start on its way.
-constexpr std::size_t max_gathered_bytes = std::size_t{32} << 10;
 
 void write(const source_key& source, wire::source& out) {
   out.set_match(source.match);
@@ -27,125 +24,137 @@ source_key read(const wire::source& told) {
 }  // namespace
 
 peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiver& to)
-    : clock_(clock), peers_(peers), flush_timer_(clock) {
-  peers_.listen_for<wire::control>(rpc::channel::render, [this, &to](node_id from, wire::control& message) {
-    heard_ms_[from] = clock_.running_ms();
-    if (message.has_variants()) {
-      to.on_batch(from, read(message.variants().of()), message.variants());
-    } else if (message.has_progress()) {
-      to.on_progress(from, message.progress());
-    } else if (message.has_unavailable()) {
-      to.on_unavailable(from);
-    } else if (message.has_idle()) {
-      to.on_idle(from);
-    }
-  });
-  peers_.listen_for<wire::object>(rpc::channel::render_bulk, [this, &to](node_id from, wire::object& sent) {
-    heard_ms_[from] = clock_.running_ms();
-    buffer_chain body;
-    for (std::string& buffer : *sent.mutable_buffers()) {
-      body.push_back(share(std::move(buffer)));
-    }
-    if (!body.empty()) {
-      to.on_object(from, {read(sent.of()), combination::unpack(sent.variant())}, std::move(body));
-    }
-  });
-  peers_.on_drained(rpc::channel::render_bulk, [this](node_id peer) { send_unsent(peer); });
+    : clock_(clock), peers_(peers), cache_(to), flush_timer_(clock) {
+  for (const rpc::channel on : {rpc::channel::render, rpc::channel::render_bulk}) {
+    peers_.listen_for<wire::bundle>(on, std::bind_front(&peer_channel::receive, this));
+  }
 }
 
-wire::batch& peer_channel::batch_for(node_id to, const source_key& source) {
+void peer_channel::receive(node_id from, wire::bundle& bundle) {
+  heard_ms_[from] = clock_.running_ms();
+  for (wire::batch& batch : *bundle.mutable_batches()) {
+    const source_key source = read(batch.of());
+    for (wire::object& sent : *batch.mutable_objects()) {
+      buffer_chain body;
+      for (std::string& buffer : *sent.mutable_buffers()) {
+        body.push_back(share(std::move(buffer)));
+      }
+      if (!body.empty()) {
+        cache_.on_object(from, {source, combination::unpack(sent.variant())}, std::move(body));
+      }
+    }
+    cache_.on_batch(from, source, batch);
+  }
+  cache_.on_slowdown(from, bundle.slowdown());
+  if (bundle.idle()) {
+    cache_.on_idle(from);
+  }
+  if (bundle.unavailable()) {  // last, since all else makes the peer seem usable
+    cache_.on_unavailable(from);
+  }
+}
+
+peer_channel::outgoing& peer_channel::make_due(outgoing& bundle) {
+  bundle.due = true;
   if (!flush_timer_.pending()) {
     flush_timer_.once(0, [this] { flush(); });
   }
-  wire::batch& batch = *batches_[{to, source}].mutable_variants();
-  write(source, *batch.mutable_of());
-  return batch;
+  return bundle;
 }
 
 void peer_channel::request(node_id to, const object_key& key, std::uint32_t viewers, millis budget_ms) {
-  wire::batch& batch = batch_for(to, key.source);
-  batch.add_requested(key.variant.packed());
-  batch.add_viewers(viewers);
+  order(to, key, viewers);
+  wire::batch& batch = make_due(outgoing_[to]).batches[key.source];
   batch.set_budget_ms(std::max(batch.budget_ms(), static_cast<std::uint32_t>(budget_ms)));
 }
 
 void peer_channel::cancel(node_id to, const object_key& key) {
-  batch_for(to, key.source).add_cancelled(key.variant.packed());
+  make_due(outgoing_[to]).batches[key.source].add_cancelled(key.variant.packed());
 }
 
-void peer_channel::refuse(node_id to, const object_key& key) {
-  batch_for(to, key.source).add_refused(key.variant.packed());
+void peer_channel::send_progress(node_id to) {
+  make_due(outgoing_[to]);
+}
+
+void peer_channel::send_unavailable(node_id to) {
+  make_due(outgoing_[to]).notes.set_unavailable(true);
+}
+
+void peer_channel::send_idle(node_id to) {
+  make_due(outgoing_[to]).notes.set_idle(true);
 }
 
 void peer_channel::flush() {
   flush_timer_.stop();
-  for (const auto& [to, message] : std::exchange(batches_, {})) {
-    peers_.send_message(to.first, rpc::channel::render, message);
+  for (auto next = outgoing_.begin(); next != outgoing_.end();) {
+    auto& [peer, bundle] = *next;
+    if (!bundle.due) {
+      ++next;
+      continue;
+    }
+    for (auto& [source, batch] : bundle.batches) {
+      write(source, *batch.mutable_of());
+      *bundle.notes.add_batches() = std::move(batch);
+    }
+    bundle.notes.set_slowdown(static_cast<float>(cache_.slowdown()));
+    peers_.send_message(peer, bundle.has_answers ? rpc::channel::render_bulk : rpc::channel::render,
+                        bundle.notes);
+    next = outgoing_.erase(next);
   }
 }
 
 void peer_channel::send_object(std::span<const node_id> to, const object_key& key, const buffer_chain& body) {
-  if (to.empty()) {
-    return;
-  }
-  wire::object object;
-  write(key.source, *object.mutable_of());
-  object.set_variant(key.variant.packed());
-  for (const shared_bytes& buffer : body) {
-    object.add_buffers(*buffer);
-  }
-  const shared_bytes message = share(object.SerializeAsString());
   for (const node_id peer : to) {
-    unsent_[peer].push_back({message, clock_.now_ms()});
-    if (message->size() > max_gathered_bytes) {
-      send_unsent(peer);
+    outgoing& bundle = outgoing_[peer];
+    bundle.has_answers = true;
+    wire::object& object = *bundle.batches[key.source].add_objects();
+    object.set_variant(key.variant.packed());
+    for (const shared_bytes& buffer : body) {
+      object.add_buffers(*buffer);
     }
   }
 }
 
-void peer_channel::flush_objects() {
-  for (const auto& [peer, queue] : unsent_) {
-    send_unsent(peer);
-  }
+void peer_channel::refuse(node_id to, const object_key& key) {
+  outgoing_[to].has_answers = true;
+  outgoing_[to].batches[key.source].add_refused(key.variant.packed());
 }
 
-void peer_channel::send_unsent(node_id to) {
-  std::deque<unsent>& queue = unsent_[to];
-  for (; !queue.empty(); queue.pop_front()) {
-    if (clock_.now_ms() - queue.front().since_ms > tune::render_deadline_ms()) {
-      continue;  // its viewers have had plain
-    }
-    if (peers_.congested(to, rpc::channel::render_bulk)) {
-      return;
-    }
-    peers_.send(to, rpc::channel::render_bulk, *queue.front().message);
-    if (queue.front().message->size() <= max_gathered_bytes) {
-      small_object_sent_ms_[to] = clock_.now_ms();
+void peer_channel::release_answers() {
+  for (auto& [peer, bundle] : outgoing_) {
+    if (bundle.has_answers) {
+      make_due(bundle);
     }
   }
 }
 
-void peer_channel::send_progress(node_id to, double slowdown) {
-  wire::control message;
-  message.set_progress(static_cast<float>(slowdown));
-  peers_.send_message(to, rpc::channel::render, message);
+bool peer_channel::holds_answers() const {
+  return std::ranges::any_of(outgoing_,
+                             [](const auto& each) { return each.second.has_answers && !each.second.due; });
 }
 
-void peer_channel::send_unavailable(node_id to) {
-  wire::control message;
-  message.set_unavailable(true);
-  peers_.send_message(to, rpc::channel::render, message);
+void peer_channel::order(node_id to, const object_key& key, std::uint32_t viewers) {
+  outgoing_[to].has_orders = true;
+  wire::batch& batch = outgoing_[to].batches[key.source];
+  batch.add_requested(key.variant.packed());
+  batch.add_viewers(viewers);
 }
 
-void peer_channel::send_idle(node_id to) {
-  wire::control message;
-  message.set_idle(true);
-  peers_.send_message(to, rpc::channel::render, message);
+void peer_channel::release_orders() {
+  for (auto& [peer, bundle] : outgoing_) {
+    if (bundle.has_orders) {
+      make_due(bundle);
+    }
+  }
 }
 
-millis peer_channel::small_object_sent_ms(node_id peer) const {
-  const auto found = small_object_sent_ms_.find(peer);
-  return found == small_object_sent_ms_.end() ? 0 : found->second;
+void peer_channel::release_orders(const source_key& source) {
+  for (auto& [peer, bundle] : outgoing_) {
+    if (const auto found = bundle.batches.find(source);
+        found != bundle.batches.end() && !found->second.requested().empty()) {
+      make_due(bundle);
+    }
+  }
 }
 
 millis peer_channel::heard_ms(node_id peer) const {

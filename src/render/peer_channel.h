@@ -1,10 +1,9 @@
-// The cache's traffic with its site peers. Requests, refusals and small objects are batched. Objects also
-// wait here while a peer's link is congested, so that none is dropped in silence.
+// The cache's traffic with its site peers. All that there is to tell one peer gathers in one *bundle*, which
+// leaves when something in it is due, and takes the rest along.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <map>
 #include <span>
 
@@ -22,47 +21,54 @@ class peer_channel {
     virtual ~receiver() = default;
     virtual void on_batch(node_id from, const source_key& source, const wire::batch& batch) = 0;
     virtual void on_object(node_id from, const object_key& key, buffer_chain body) = 0;
-    virtual void on_progress(node_id from, double slowdown) = 0;
+    virtual void on_slowdown(node_id from, double slowdown) = 0;
     virtual void on_unavailable(node_id from) = 0;
     virtual void on_idle(node_id from) = 0;
+    [[nodiscard]] virtual double slowdown() const = 0;
   };
 
   peer_channel(util::scheduler& clock, rpc::transport& peers, receiver& to);
 
-  /// These three leave at flush(), or else at the end of the loop's turn.
+  /// These leave at flush(), or else at the end of the loop's turn.
   void request(node_id to, const object_key& key, std::uint32_t viewers, millis budget_ms);
   void cancel(node_id to, const object_key& key);
-  void refuse(node_id to, const object_key& key);
-  void flush();
-
-  /// A small one waits for others, until flush_objects(), since one write costs as much as several.
-  void send_object(std::span<const node_id> to, const object_key& key, const buffer_chain& body);
-  void flush_objects();
-  void send_progress(node_id to, double slowdown);
+  void send_progress(node_id to);
   void send_unavailable(node_id to);
   void send_idle(node_id to);
+  void flush();
+
+  /// Answers wait for the rest of the burst's, until release_answers().
+  void send_object(std::span<const node_id> to, const object_key& key, const buffer_chain& body);
+  void refuse(node_id to, const object_key& key);
+  void release_answers();
+  [[nodiscard]] bool holds_answers() const;
+
+  /// A request that waits for something else to go to that peer, or until release_orders().
+  void order(node_id to, const object_key& key, std::uint32_t viewers);
+  void release_orders();
+  /// Only those for this source, which has come early.
+  void release_orders(const source_key& source);
 
   /// When that peer last said anything here, on the clock that leaves out stalls.
   [[nodiscard]] millis heard_ms(node_id peer) const;
-  /// When a small object last left for that peer. A large one can take too long to show that its sender
-  /// lives.
-  [[nodiscard]] millis small_object_sent_ms(node_id peer) const;
 
  private:
-  struct unsent {
-    shared_bytes message;
-    millis since_ms = 0;
+  struct outgoing {
+    wire::bundle notes;
+    std::map<source_key, wire::batch> batches;
+    bool due = false;
+    bool has_answers = false;
+    bool has_orders = false;
   };
 
-  wire::batch& batch_for(node_id to, const source_key& source);
-  void send_unsent(node_id to);
+  void receive(node_id from, wire::bundle& bundle);
+  outgoing& make_due(outgoing& bundle);
 
   util::scheduler& clock_;
   rpc::transport& peers_;
-  std::map<std::pair<node_id, source_key>, wire::control> batches_;
-  std::map<node_id, std::deque<unsent>> unsent_;
+  receiver& cache_;
+  std::map<node_id, outgoing> outgoing_;
   absl::flat_hash_map<node_id, millis> heard_ms_;
-  absl::flat_hash_map<node_id, millis> small_object_sent_ms_;
   util::timer flush_timer_;
 };
 

@@ -8,12 +8,6 @@
 #include "util/log.h"
 
 namespace touchline::render {
-namespace {
-
-/// A peer's composite with fewer viewers here is dropped once they have it.
-constexpr std::uint32_t viewers_to_keep_copy = 8;
-
-}  // namespace
 
 render_cache::render_cache(const render_context& context, delivery_sink& viewers)
     : clock_(context.clock),
@@ -39,14 +33,21 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota, milli
   source& from = open_source(key.source);
   const auto [entry, is_new] = from.objects.try_emplace(key.variant);
   object& wanted = entry->second;
-  if (from.arrived() && !wanted.body.empty()) {
-    viewers_.deliver(key, {{who}, key.variant, wanted.body});
+  if (!over_quota && !spliced(key.source)) {
+    orders_.note(*feed_.find(key.source.match), key);
+  }
+  if (from.prepared && !wanted.body.empty()) {
+    deliver(key, from, {who}, wanted.body);
     return false;
   }
   if (from.arrived() && !wanted.awaited()) {
     wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms(),
                              clock_.now_ms() - requested_ms);
     wanted.given_up = wanted.given_up && wanted.due.kind == urgency::live;
+    if (wanted.upstream && clock_.running_ms() - wanted.requested_ms > health_.timeout_ms()) {
+      wanted.upstream.reset();  // it was ordered, and the order or its answer may be lost
+      wanted.viewers_reported = 0;
+    }
   }
   if (wanted.given_up || from.now == source::state::unavailable ||
       (wanted.due.kind == urgency::old && viewers_.overloaded() &&
@@ -103,7 +104,7 @@ void render_cache::send_plain_instead(const object_key& key) {
   }
   leave_burst(*wanted);
   if (const auto upstream = std::exchange(wanted->upstream, std::nullopt)) {
-    channel_.cancel(*upstream, key);
+    cancel_request(*upstream, key);
   }
   // It stands for the live edge. A viewer who is behind, or one who was over quota, may have better luck.
   wanted->given_up = wanted->due.kind == urgency::live && wanted->viewers > 0;
@@ -137,9 +138,8 @@ void render_cache::match_changed(const feed::match& match) {
       tighten_deadlines(key, from, match);
     }
   }
-  if (match.info.ended_ms() != 0) {
-    absl::erase_if(source_bytes_, [id](const auto& each) { return each.first.first == id; });
-  }
+  orders_.forget_ended(feed_);
+  orders_.renew(match, std::bind_front(&render_cache::order, this));
   review();
 }
 
@@ -160,15 +160,14 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
   }
   from.now = source::state::preparing;
   from.used_ms = clock_.now_ms();
+  channel_.release_orders(key);
+  may_offer_help_ = true;
   const deadline due = deadline_of(match, key.sequence, clock_.now_ms());
   for (auto& [variant, wanted] : from.objects) {
     cancel_parts({key, variant}, wanted);
     wanted.due = due;
     wanted.requested_ms = clock_.running_ms();
-    if (!wanted.body.empty()) {  // the owner had the source before this machine did
-      viewers_.deliver({key, variant}, {wanted.waiters, variant, wanted.body});
-      wanted.waiters.clear();
-    } else if (!wanted.waiters.empty() && !std::exchange(wanted.in_burst, true)) {
+    if (wanted.body.empty() && !wanted.waiters.empty() && !std::exchange(wanted.in_burst, true)) {
       ++burst_objects_;
       ++burst_objects_total_;
     }
@@ -197,11 +196,6 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   const auto held = match.find_or_open(key.sequence);
   try {
     if (base && held) {
-      // Like the cost that it is weighed against, this is for one part.
-      if (!key.boxes_only && !key.slate && !key.ads) {
-        source_bytes_[{key.match, key.track}] =
-            base->size() / (key.part == 0 ? std::max(held->sealed.parts_size(), 1) : 1);
-      }
       store_.charge(from, base->size());
       from.prepared =
           model::is_separate_audio(held->sealed, key.track)
@@ -221,15 +215,22 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   }
   std::vector<node_id> disappointed;
   for (auto& [variant, wanted] : from.objects) {
-    if (wanted.render_here && from.prepared) {
+    if (from.prepared && !wanted.body.empty()) {  // the owner had the source before this machine did
+      deliver({key, variant}, from, wanted.waiters, wanted.body);
+      wanted.waiters.clear();
+    } else if (from.prepared && wanted.render_here) {
       render_here({key, variant}, from, wanted);
-    } else if (std::exchange(wanted.render_here, false)) {
+    } else if (!from.prepared) {
+      wanted.render_here = false;
+      wanted.upstream.reset();
       disappointed.insert(disappointed.end(), wanted.peers.begin(), wanted.peers.end());
       wanted.peers.clear();
       wanted.viewers = wanted.viewers_reported = wanted.peer_viewers = 0;
       leave_burst(wanted);
-      viewers_.deliver({key, variant}, {wanted.waiters});
-      wanted.waiters.clear();
+      if (!wanted.waiters.empty()) {
+        viewers_.deliver({key, variant}, {wanted.waiters});
+        wanted.waiters.clear();
+      }
     }
   }
   std::ranges::sort(disappointed);
@@ -256,8 +257,17 @@ void render_cache::route_later(source& from, combination variant, object& wanted
   }
   if (from.arrived()) {
     route_soon();
-  } else if (!route_ahead_timer_.pending()) {
-    route_ahead_timer_.once(tune::request_ahead_every_ms(), [this] { route(routing::all); });
+  } else {
+    route_ahead();
+  }
+}
+
+void render_cache::route_ahead() {
+  if (!route_ahead_timer_.pending()) {
+    route_ahead_timer_.once(tune::request_ahead_every_ms(), [this] {
+      channel_.release_orders();
+      route(routing::all);
+    });
   }
 }
 
@@ -270,40 +280,83 @@ void render_cache::route_soon() {
 void render_cache::route(routing which) {
   route_now_timer_.stop();
   for (auto& [key, from] : store_.sources()) {
-    if (which == routing::urgent && !from.arrived() && key.part == 0) {
-      continue;
-    }
-    for (const combination variant : std::exchange(from.unrouted, {})) {
-      const auto entry = from.objects.find(variant);
-      if (entry != from.objects.end() && std::exchange(entry->second.needs_routing, false) &&
-          entry->second.body.empty() && !entry->second.waiters.empty()) {
-        route({key, variant}, from, entry->second);
-      }
+    if (!from.unrouted.empty() && (which == routing::all || from.arrived() || key.part != 0)) {
+      route(key, from);
     }
   }
   for (const object_key& key : std::exchange(to_join_, {})) {
     join(key);
   }
-  channel_.flush();
   scheduler_.dispatch();
+  release_answers();
+  channel_.flush();
   review_soon();
 }
 
-void render_cache::route(const object_key& key, source& from, object& wanted) {
-  if (!wanted.upstream && (!wanted.render_here || !owners_.usable(self_))) {
-    const node_id owner =
-        worth_sharing(key.source) ? owner_of(key.source.match, key.variant).value_or(self_) : self_;
-    wanted.upstream = owner == self_ ? std::nullopt : std::optional(owner);
+render_cache::variants_by_owner render_cache::take_unrouted(const source_key& key, source& from) {
+  const bool is_shared = !spliced(key);
+  variants_by_owner by_owner;
+  for (const combination variant : std::exchange(from.unrouted, {})) {
+    const auto entry = from.objects.find(variant);
+    if (entry == from.objects.end() || !std::exchange(entry->second.needs_routing, false) ||
+        !entry->second.body.empty() || entry->second.waiters.empty()) {
+      continue;
+    }
+    const object& wanted = entry->second;
+    if (!wanted.upstream) {
+      const bool stays = !is_shared || (wanted.render_here && owners_.usable(self_));
+      by_owner[stays ? self_ : owner_of(key.match, variant).value_or(self_)].push_back(variant);
+    } else if (wanted.viewers_reported == 0 && wanted.viewers > 0) {  // its first viewer within the quota
+      request(*wanted.upstream, {key, variant}, from, entry->second);
+    }
+  }
+  return by_owner;
+}
+
+void render_cache::route(const source_key& key, source& from) {
+  // The answer to a request for the next segment comes in a bundle that is sent anyway.
+  const bool is_ahead = !from.arrived() && key.part == 0;
+  for (const auto& [owner, variants] : take_unrouted(key, from)) {
+    const bool asks = owner != self_ && worth_asking(key, variants.size(), is_ahead ? 1 : 2);
+    for (const combination variant : variants) {
+      object& wanted = from.objects.at(variant);
+      if (asks) {
+        request(owner, {key, variant}, from, wanted);
+      } else if (owner != self_ && is_ahead) {  // more may come, and make it worth a message
+        wanted.needs_routing = true;
+        from.unrouted.push_back(variant);
+      } else {
+        not_asked_for_.Increment(owner != self_ ? 1 : 0);
+        wanted.requested_ms = wanted.render_here ? wanted.requested_ms : clock_.running_ms();
+        wanted.viewers_reported = wanted.viewers;
+        render_here({key, variant}, from, wanted);
+      }
+    }
+  }
+}
+
+void render_cache::request(node_id owner, const object_key& key, const source& from, object& wanted) {
+  if (std::exchange(wanted.upstream, owner) != owner) {
     wanted.requested_ms = clock_.running_ms();
   }
-  if (wanted.upstream) {
-    const millis budget_ms = from.arrived() ? std::max<millis>(wanted.due.at_ms - clock_.now_ms(), 1) : 0;
-    channel_.request(*wanted.upstream, key,
-                     wanted.viewers - std::min(wanted.viewers, wanted.viewers_reported), budget_ms);
-  } else {
-    render_here(key, from, wanted);
-  }
   wanted.viewers_reported = wanted.viewers;
+  channel_.request(owner, key, wanted.viewers,
+                   from.arrived() ? std::max<millis>(wanted.due.at_ms - clock_.now_ms(), 1) : 0);
+}
+
+/// What this machine owns is made when a viewer or a peer asks for it.
+void render_cache::order(const object_key& key, std::uint32_t viewers) {
+  const node_id owner = owner_of(key.source.match, key.variant).value_or(self_);
+  if (owner == self_) {
+    return;
+  }
+  object& wanted = store_.use(key.source).objects[key.variant];
+  if (wanted.body.empty() && !wanted.upstream && !wanted.render_here) {
+    wanted.upstream = owner;
+    wanted.viewers_reported = viewers;
+    channel_.order(owner, key, viewers);
+    route_ahead();
+  }
 }
 
 /// Queues its job, or moves the job to the place that its viewers and deadline now give it.
@@ -329,12 +382,14 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
   if (!body.empty()) {
     hedging_.count_work();
     complete(key, *wanted, std::move(body), true);
-    offer_help_soon();
+    offer_help();
+    release_answers();
     return;
   }
   for (const node_id peer : wanted->peers) {
     channel_.refuse(peer, key);
   }
+  release_answers();
   wanted->peers.clear();
   wanted->peer_viewers = 0;
   wanted->render_here = false;
@@ -345,33 +400,40 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
 
 void render_cache::complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here) {
   source& from = *store_.find(key.source);
-  send_to_peers(wanted.peers, key, body);
+  channel_.send_object(wanted.peers, key, body);
   leave_burst(wanted);
   if (wanted.job) {
     scheduler_.cancel(*wanted.job);
   }
   if (wanted.upstream && rendered_here) {
-    channel_.cancel(*wanted.upstream, key);
+    cancel_request(*wanted.upstream, key);
   }
   // A part that nobody asked for was rendered only so that its segment would be ready sooner.
-  const bool worth_keeping =
-      (rendered_here || wanted.render_here) && (key.source.part == 0 || wanted.awaited());
+  const bool worth_keeping = !spliced(key.source) && (key.source.part == 0 || wanted.awaited());
   auto waiters = std::move(wanted.waiters);
-  if (!from.arrived()) {
+  if (!from.prepared) {
     store_.charge(from, size_of(body));
     wanted = {.body = std::move(body), .waiters = std::move(waiters)};
     return;
   }
-  // Its owner keeps a copy for latecomers, so another is worth its memory only if many watch it here.
-  if (!spliced(key.source) && (worth_keeping || waiters.size() >= viewers_to_keep_copy)) {
+  if (worth_keeping) {
     store_.charge(from, size_of(body));
     wanted = {.body = body};
   } else {
     from.objects.erase(key.variant);
   }
-  if (!waiters.empty()) {
-    viewers_.deliver(key, {std::move(waiters), key.variant, std::move(body)});
+  deliver(key, from, std::move(waiters), std::move(body));
+}
+
+void render_cache::deliver(const object_key& key, const source& from, absl::InlinedVector<waiter, 2> waiters,
+                           buffer_chain body) {
+  if (waiters.empty()) {
+    return;
   }
+  if (shared_bytes tail = from.prepared->tail()) {
+    body.push_back(std::move(tail));
+  }
+  viewers_.deliver(key, {std::move(waiters), key.variant, std::move(body)});
 }
 
 void render_cache::deliver_plain(const object_key& key, source& from,

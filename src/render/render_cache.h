@@ -6,10 +6,11 @@
 //   else with the plain segment.
 // - A peer's request stays queued here until it is rendered, so requests cannot wait in a circle. It is
 //   answered with the object, a refusal or "unavailable", and with progress reports until then.
-// - Requests are sent ahead, so nothing but the result crosses the site once the source has arrived.
+// - What viewers keep asking for is ordered ahead (standing_orders.h), in the bundle that carries the last
+//   segment's composites. Any other request is sent only if it saves more work than it costs, and never in
+//   panic.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "render/creative_store.h"
@@ -17,6 +18,7 @@
 #include "render/object_store.h"
 #include "render/owner_table.h"
 #include "render/peer_channel.h"
+#include "render/standing_orders.h"
 
 namespace touchline::render {
 
@@ -86,6 +88,7 @@ class render_cache final : peer_channel::receiver {
  private:
   /// Requests for a whole segment that is still to come are not urgent, and are gathered into few messages.
   enum class routing : std::uint8_t { urgent, all };
+  using variants_by_owner = std::map<node_id, std::vector<combination>>;
 
   // render_cache.cpp: sources, and this machine's viewers.
   source& open_source(const source_key& key);
@@ -96,10 +99,16 @@ class render_cache final : peer_channel::receiver {
   void route_later(source& from, combination variant, object& wanted);
   void route_soon();
   void route(routing which);
-  void route(const object_key& key, source& from, object& wanted);
+  void route(const source_key& key, source& from);
+  variants_by_owner take_unrouted(const source_key& key, source& from);
+  void request(node_id owner, const object_key& key, const source& from, object& wanted);
+  void order(const object_key& key, std::uint32_t viewers);
+  void route_ahead();
   void render_here(const object_key& key, const source& from, object& wanted);
   void on_rendered(const object_key& key, buffer_chain body);
   void complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here);
+  void deliver(const object_key& key, const source& from, absl::InlinedVector<waiter, 2> waiters,
+               buffer_chain body);
   void deliver_plain(const object_key& key, source& from, absl::InlinedVector<waiter, 2> waiters);
   void send_plain_instead(const object_key& key);
   const buffer_chain& plain_of(const source_key& key, source& from);
@@ -119,12 +128,13 @@ class render_cache final : peer_channel::receiver {
   void on_request(node_id from, const source_key& key, const wire::batch& batch);
   void on_refusal(node_id from, const object_key& key);
   void on_object(node_id from, const object_key& key, buffer_chain body) override;
-  void on_progress(node_id from, double slowdown) override;
+  void on_slowdown(node_id from, double slowdown) override;
   void on_unavailable(node_id from) override;
-  void send_to_peers(std::span<const node_id> to, const object_key& key, const buffer_chain& body);
+  void release_answers();
+  void cancel_request(node_id peer, const object_key& key);
   [[nodiscard]] bool spliced(const source_key& key) const;
-  [[nodiscard]] bool worth_sharing(const source_key& key) const;
-  [[nodiscard]] double slowdown() const { return std::max(scheduler_.slowdown(), threads_a_core_); }
+  [[nodiscard]] bool worth_asking(const source_key& key, std::size_t objects, int messages) const;
+  [[nodiscard]] double slowdown() const override { return std::max(scheduler_.slowdown(), threads_a_core_); }
   void review_soon();
   void review();
   bool renderer_is_down(const object& wanted);
@@ -134,7 +144,7 @@ class render_cache final : peer_channel::receiver {
   [[nodiscard]] bool has_time_to_spare() const;
 
   // render_cache_stealing.cpp: sharing out the end of a burst.
-  void offer_help_soon();
+
   void offer_help();
   void on_idle(node_id from) override;
   [[nodiscard]] bool worth_stealing(const source_key& key) const;
@@ -154,18 +164,20 @@ class render_cache final : peer_channel::receiver {
   owner_table owners_;
   peer_channel channel_;
   hedge_policy hedging_;
-  /// The size of each track's last source, which predicts that of its objects.
-  absl::flat_hash_map<std::pair<match_id, std::uint16_t>, std::size_t> source_bytes_;
+  standing_orders orders_;
 
   std::vector<object_key> to_join_;  // once nothing is walking over the objects
+  bool may_offer_help_ = false;      // a source or a request has come since the last offer
   std::uint32_t burst_objects_ = 0;
   std::uint64_t burst_objects_total_ = 0;
   util::timer route_ahead_timer_;
   util::timer route_now_timer_;
   util::timer review_timer_;
-  util::timer offer_timer_{clock_, util::priority::compositing};
-  millis progress_sent_ms_ = 0;
+  std::optional<millis> owing_since_ms_;  // or since the last report of progress
   prometheus::Counter& silent_peers_ = failover_counter("silent");
+  prometheus::Counter& not_asked_for_ =
+      util::counter("touchline_composites_unshared_total",
+                    "Composites made here because asking their owner would have cost more.");
   prometheus::Counter& stolen_ =
       util::counter("touchline_composites_stolen_total",
                     "Composites requested from a site peer that had finished its own.");

@@ -14,8 +14,9 @@ namespace {
 /// A machine this slow shares its cores, and a hedge would take them from the peer that it is waiting for.
 constexpr double max_slowdown_to_hedge = 2;
 
-/// A composite that would be sent in less than this is always shared, whatever it costs to render.
-constexpr double min_sharing_ms = 0.2;
+/// The rendering that a message between machines must save. It is far more than a message's own processor
+/// time, since packets run short first. See journal/composite-bundles.md.
+constexpr double message_cost_ms = 1;
 
 // A peer may be this many segments ahead of this machine before its requests are turned down.
 constexpr segment_number max_segments_ahead = 8;
@@ -60,6 +61,7 @@ void render_cache::on_request(node_id from, const source_key& key, const wire::b
     channel_.send_unavailable(from);
     return;
   }
+  may_offer_help_ |= held.arrived();
   deadline due = deadline_of(*match, key.sequence, clock_.now_ms());
   due.at_ms = batch.budget_ms() != 0 ? clock_.now_ms() + batch.budget_ms() : due.at_ms;
   for (int index = 0; index < batch.requested_size(); ++index) {
@@ -70,7 +72,7 @@ void render_cache::on_request(node_id from, const source_key& key, const wire::b
     }
     object& wanted = held.objects[named.variant];
     if (!wanted.body.empty()) {
-      send_to_peers({&from, 1}, named, wanted.body);
+      channel_.send_object({&from, 1}, named, wanted.body);
       continue;
     }
     if (held.arrived() && !wanted.awaited()) {
@@ -109,7 +111,7 @@ void render_cache::on_object(node_id from, const object_key& key, buffer_chain b
   }
 }
 
-void render_cache::on_progress(node_id from, double slowdown) {
+void render_cache::on_slowdown(node_id from, double slowdown) {
   health_.heard(from);
   owners_.report_slowdown(from, slowdown);
 }
@@ -126,13 +128,17 @@ void render_cache::on_unavailable(node_id from) {
   route(routing::all);  // now, before anything else from that peer makes it seem usable again
 }
 
-void render_cache::send_to_peers(std::span<const node_id> to, const object_key& key,
-                                 const buffer_chain& body) {
-  channel_.send_object(to, key, body);
-  if (scheduler_.has_live_work()) {
-    review_soon();
-  } else {
-    channel_.flush_objects();
+/// Those of a burst leave together at its end, or with a report of progress.
+void render_cache::release_answers() {
+  if (!scheduler_.has_live_work()) {
+    channel_.release_answers();
+  }
+}
+
+/// A silent peer is told nothing. If it answers after all, the first copy is used.
+void render_cache::cancel_request(node_id peer, const object_key& key) {
+  if (health_.responsive(peer) && scheduler_.cost_ms(key.source) >= message_cost_ms && !health_.panicking()) {
+    channel_.cancel(peer, key);
   }
 }
 
@@ -142,16 +148,11 @@ bool render_cache::spliced(const source_key& key) const {
          (compositor_.splices(match->info) || model::is_separate_audio(match->newest_seal(), key.track));
 }
 
-/// An object crosses a link only when that is cheaper than rendering it again.
-bool render_cache::worth_sharing(const source_key& key) const {
-  if (spliced(key)) {
-    return false;
-  }
-  const auto bytes = source_bytes_.find({key.match, key.track});
+/// A cost that has yet to be measured may be any, and so may that of a machine which has been ejected.
+bool render_cache::worth_asking(const source_key& key, std::size_t objects, int messages) const {
   const double render_ms = scheduler_.cost_ms(key);
-  return key.boxes_only || bytes == source_bytes_.end() || !owners_.usable(self_) ||
-         static_cast<double>(bytes->second) * 8 / (tune::sharing_mbit_s() * 1000) <=
-             std::max(render_ms, min_sharing_ms);
+  return !health_.panicking() && (render_ms == 0 || !owners_.usable(self_) ||
+                                  static_cast<double>(objects) * render_ms >= messages * message_cost_ms);
 }
 
 void render_cache::review_soon() {
@@ -194,24 +195,27 @@ void render_cache::review() {
     give_up(key);
   }
   hedge(std::move(late));
-  channel_.flush_objects();
+  release_answers();
   report_progress(owed);
   review_timer_.stop();
   if (route_now_timer_.pending()) {
     route(routing::urgent);
-  } else if (open) {
+  } else if (open || owing_since_ms_) {
     review_soon();
   }
 }
 
 bool render_cache::renderer_is_down(const object& wanted) {
   if (!wanted.upstream) {
-    return wanted.job && !owners_.usable(self_);
+    return wanted.job && !owners_.usable(self_) && !health_.panicking();
   }
   const node_id peer = *wanted.upstream;
   const millis silent_ms = clock_.running_ms() - std::max(wanted.requested_ms, channel_.heard_ms(peer));
   if (silent_ms > health_.timeout_ms() && owners_.usable(peer)) {
-    log::warn("a site peer is silent, so its composites are requested elsewhere",
+    if (health_.panicking()) {
+      return true;
+    }
+    log::warn("a site peer is silent, so its composites are made elsewhere",
               {{"machine", view_.node(peer).name()}});
     silent_peers_.Increment();
     health_.missed(peer);
@@ -221,7 +225,7 @@ bool render_cache::renderer_is_down(const object& wanted) {
 
 void render_cache::fail_over(const object_key& key, source& from, object& wanted) {
   if (const auto upstream = std::exchange(wanted.upstream, std::nullopt)) {
-    channel_.cancel(*upstream, key);
+    cancel_request(*upstream, key);
   } else if (wanted.peers.empty() && scheduler_.cancel(*wanted.job)) {
     wanted.job.reset();
     wanted.render_here = false;
@@ -253,21 +257,20 @@ void render_cache::hedge(std::vector<std::pair<std::uint32_t, object_key>> late)
 }
 
 void render_cache::report_progress(const boost::unordered_flat_set<node_id>& owed) {
-  const millis period_ms = tune::peer_timeout_ms() / 3;
-  if (clock_.now_ms() - progress_sent_ms_ < period_ms) {
+  if (owed.empty() && !channel_.holds_answers()) {
+    owing_since_ms_.reset();
     return;
   }
-  // Peers count silence from the source's arrival, so a burst need not begin with a message to each.
-  if (clock_.now_ms() - std::exchange(progress_sent_ms_, clock_.now_ms()) > tune::max_peer_timeout_ms()) {
+  // Peers count silence from the source's arrival, so a short burst needs no report.
+  owing_since_ms_ = owing_since_ms_.value_or(clock_.now_ms());
+  if (clock_.now_ms() - *owing_since_ms_ < tune::peer_timeout_ms() / 2) {
     return;
   }
+  owing_since_ms_ = clock_.now_ms();
+  channel_.release_answers();
   owners_.report_slowdown(self_, slowdown());
-  // Composites show progress too, so a report adds to them only if it could have this machine ejected.
-  const bool slow = slowdown() >= tune::outlier_ratio();
   for (const node_id peer : owed) {
-    if (slow || clock_.now_ms() - channel_.small_object_sent_ms(peer) >= period_ms) {
-      channel_.send_progress(peer, slowdown());
-    }
+    channel_.send_progress(peer);
   }
 }
 

@@ -13,16 +13,15 @@ constexpr double steal_ms = 8;
 
 }  // namespace
 
-void render_cache::offer_help_soon() {
-  if (!offer_timer_.pending() && scheduler_.idle() && scheduler_.burst_cpu_ms() >= steal_ms) {
-    offer_timer_.once(0, [this] { offer_help(); });
-  }
-}
-
+/// The offers ride in the burst's bundles.
 void render_cache::offer_help() {
+  if (!has_time_to_spare() || scheduler_.burst_cpu_ms() < steal_ms || health_.panicking() ||
+      !std::exchange(may_offer_help_, false)) {
+    return;
+  }
   const std::vector<node_id>& machines = view_.machines_of(view_.own_site());
   const auto place = static_cast<std::size_t>(std::ranges::find(machines, self_) - machines.begin());
-  if (!has_time_to_spare() || place == machines.size()) {
+  if (place == machines.size()) {
     return;
   }
   for (std::size_t step = 1; step <= tune::steal_from_peers() && step < machines.size(); ++step) {
@@ -36,7 +35,7 @@ void render_cache::offer_help() {
 bool render_cache::worth_stealing(const source_key& key) const {
   const feed::match* match = feed_.find(key.match);
   const auto held = match != nullptr ? match->find(key.sequence) : nullptr;
-  return held && held->sealed.parts().empty() && worth_sharing(key);
+  return held && held->sealed.parts().empty() && !spliced(key);
 }
 
 void render_cache::on_idle(node_id from) {
@@ -59,17 +58,24 @@ void render_cache::on_idle(node_id from) {
   });
   // This machine and each of those that may offer get an equal share.
   double left_ms = std::min(steal_ms, kept_ms / (tune::steal_from_peers() + 1));
+  std::vector<object_key> taken;
   for (const auto& [key, its] : kept | std::views::reverse) {
     if (!its.worth_stealing || its.cost_ms == 0 || its.cost_ms > left_ms) {
       break;
     }
+    taken.push_back(key);
+    left_ms -= its.cost_ms;
+  }
+  if (taken.empty() || !worth_asking(taken.front().source, taken.size(), 2)) {
+    return;
+  }
+  for (const object_key& key : taken) {
     object& wanted = *store_.find(key);
     wanted.upstream = from;
     wanted.requested_ms = clock_.running_ms();
     channel_.request(from, key, wanted.viewers + wanted.peer_viewers,
                      std::max<millis>(wanted.due.at_ms - clock_.now_ms(), 1));
     stolen_.Increment();
-    left_ms -= its.cost_ms;
   }
   channel_.flush();
 }

@@ -67,7 +67,7 @@ TEST(rendering_parts, the_end_of_the_segment_cancels_what_has_not_started) {
 }
 
 TEST(rendering_parts, a_part_that_never_comes_is_answered_empty_and_no_peer_is_blamed) {
-  fake_site site(3);
+  fake_site site(3, 1);  // dear enough to be worth asking for
   fake_machine& machine = site.machines[0];
   for (int index = 0; index < 10; ++index) {
     machine.ask_part(0, 1, nth(index));

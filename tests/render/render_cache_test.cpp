@@ -86,13 +86,13 @@ TEST(render_cache, a_stock_player_three_behind_is_served_from_the_owners_copy) {
 }
 
 TEST(render_cache, requests_ahead_stay_gathered_while_old_segments_are_asked_for) {
-  fake_site site(2);
+  fake_site site(2, 1);
   ask_for_many(site.machines[0], 0, 40);
   site.publish();
   site.world.run_for(segment_period_ms + 100);
   const std::uint64_t before = site.world[0].messages_sent;
   for (int index = 0; index < 40; ++index) {
-    site.machines[0].ask(1, nth(index));
+    site.machines[0].ask(1, nth(200 + index));
     if (site.machines[0].cache().owner_of(1, nth(100 + index)) == 0) {
       site.machines[0].ask(0, nth(100 + index));
     }
@@ -469,7 +469,7 @@ TEST(render_cache, ended_matches_give_their_memory_back_and_never_crowd_out_a_li
   EXPECT_EQ(util::gauge("touchline_cache_bytes", "").Value(), 0);
 }
 
-TEST(render_cache, a_large_composite_is_rendered_again_and_not_sent) {
+TEST(render_cache, a_composite_crosses_the_site_without_its_base) {
   fake_site site(3, 0.5);
   for (fake_machine& machine : site.machines) {
     machine.feed.base = share(std::string(500'000, 'x'));
@@ -483,7 +483,11 @@ TEST(render_cache, a_large_composite_is_rendered_again_and_not_sent) {
     site.world.run_for(1000);
   }
   expect_all_own(site.machines[0], 30, site.world.now_ms());
-  EXPECT_LT(site.world[1].bytes_sent, 500'000);
+  EXPECT_LT(site.world[1].bytes_sent, 5000);
+  EXPECT_EQ(site.machines[0].compositor.rendered, 3U * 10);
+  for (const auto& [who, answer] : site.machines[0].answers) {
+    EXPECT_EQ(answer.body.at(1), site.machines[0].feed.base);
+  }
 }
 
 TEST(render_cache, when_every_machine_is_slow_little_is_rendered_twice) {

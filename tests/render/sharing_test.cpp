@@ -72,7 +72,7 @@ TEST(work_stealing, machines_that_share_cores_take_nothing) {
   EXPECT_EQ(site.machines[2].compositor.rendered - before, combinations / 4);
 }
 
-TEST(gathering, small_composites_cross_the_site_a_few_times_a_burst) {
+TEST(gathering, small_composites_cross_the_site_with_each_report_of_progress) {
   fake_site site(2, cost_ms);
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 3;
@@ -86,8 +86,7 @@ TEST(gathering, small_composites_cross_the_site_a_few_times_a_burst) {
     return true;
   };
   EXPECT_LT(burst_ms(site, site.publish()), 120);  // so the last did not wait for others
-  EXPECT_GE(sent_at_ms.size(), 3);
-  EXPECT_LE(sent_at_ms.size(), 6);  // of over 30 batches
+  EXPECT_EQ(sent_at_ms.size(), 2);                 // of over 30 batches
 }
 
 }  // namespace

@@ -177,8 +177,9 @@ class fake_compositor final : public render::compositor {
       if (owner.failing.contains(variant)) {
         throw std::runtime_error("planted");
       }
-      return {share(label(number, variant) + suffix), base};
+      return {share(label(number, variant) + suffix)};
     }
+    [[nodiscard]] shared_bytes tail() const override { return base; }
     [[nodiscard]] render::buffer_chain plain() const override { return {share("plain" + suffix), base}; }
     [[nodiscard]] bool only_joins(combination /*variant*/) const override { return joins; }
 
