@@ -148,6 +148,7 @@ class node final : viewer_link {
     }
     core_.segments().decisions().reach_servers_by(
         ads::getter_on(context.loop), std::bind_front(&territory_gate::address_of, &territories_));
+    feed_->follow_panic([this] { return edge_.health.panicking(); });
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     mirror_.watch([this, &loop = context.loop, &time = context.time,
                    started_ms = context.loop.now_ms()](const feed::match& match) {

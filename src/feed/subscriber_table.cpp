@@ -1,4 +1,5 @@
 #include "feed/subscriber_table.h"
+#include "feed/relay/relay_selector.h"
 
 #include <algorithm>
 
@@ -6,12 +7,31 @@ namespace touchline::feed {
 namespace {
 
 constexpr millis subscription_ms = 1500;
+/// Two relays, and two that cover for them or serve a part of the site that is cut from them.
+constexpr std::size_t max_subscribers_a_site = 4;
 /// Taken off the best estimate at each pulse: far more than two clocks can drift apart in between.
 constexpr millis drift_ms = 1;
 
 }  // namespace
 
+bool subscriber_table::make_room_for(node_id newcomer) {
+  const site_id site = view_.node(newcomer).site();
+  if (view_.node(view_.self()).role() == cluster::edge && site == view_.own_site()) {
+    return true;
+  }
+  std::vector<node_id> callers = relay_order(view_, site);
+  std::erase_if(callers, [&](node_id each) { return each != newcomer && !subscribers_.contains(each); });
+  if (callers.size() <= max_subscribers_a_site) {
+    return true;
+  }
+  subscribers_.erase(callers.back());
+  return callers.back() != newcomer;
+}
+
 bool subscriber_table::admit(node_id from, const wire::pulse& pulse) {
+  if (!subscribers_.contains(from) && !make_room_for(from)) {
+    return false;
+  }
   const millis now_ms = clock_.now_ms();
   const auto [entry, added] = subscribers_.try_emplace(from);
   subscriber& known = entry->second;

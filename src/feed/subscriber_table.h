@@ -29,10 +29,13 @@ class subscriber_table {
     bool wants_broadcasts = false;
   };
 
-  subscriber_table(const util::scheduler& clock, rpc::transport& peers, const cluster::cluster_clock& time)
-      : clock_(clock), peers_(peers), time_(time) {}
+  subscriber_table(const util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
+                   const cluster::cluster_clock& time)
+      : clock_(clock), peers_(peers), view_(view), time_(time) {}
 
-  /// True if the sender should have a beat at once: it is new, or only probing.
+  /// True if the sender should have a beat at once: it is new, or only probing. Of another site's machines,
+  /// only the
+  /// first few in its order of relays are admitted, however many take themselves for relays.
   bool admit(node_id from, const wire::pulse& pulse);
   /// Forgets those who have stopped asking.
   void prune();
@@ -48,8 +51,12 @@ class subscriber_table {
                  std::optional<millis> in_touch_ms = {});
 
  private:
+  /// For a new subscriber. It may turn out another.
+  bool make_room_for(node_id newcomer);
+
   const util::scheduler& clock_;
   rpc::transport& peers_;
+  const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   absl::btree_map<node_id, subscriber> subscribers_;
 };

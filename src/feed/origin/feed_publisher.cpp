@@ -311,7 +311,7 @@ class feed_publisher::state final : public update_source {
   absl::btree_map<match_id, match_head> heads_;
   match_listing listing_;
   absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
-  subscriber_table subscribers_{clock_, peers_, time_};
+  subscriber_table subscribers_{clock_, peers_, view_, time_};
   update_builder updates_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
   map_differ maps_{view_.map()};
   last_seen_table heard_here_{clock_};

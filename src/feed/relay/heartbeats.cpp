@@ -12,6 +12,10 @@ namespace {
 constexpr millis min_advance_ms = heartbeat_period_ms - 20;
 /// With no beat from an origin a relay beats all the same, for the site's gossip.
 constexpr millis max_beat_gap_ms = heartbeat_period_ms + 50;
+/// For a machine that stands in for a relay. A round is free if an origin answers it, or if it brings the
+/// feed for other machines too.
+constexpr double stand_in_rounds_a_second = 0.5;
+constexpr double stand_in_burst = 10;
 constexpr millis long_ago_ms = std::numeric_limits<millis>::min();
 
 }  // namespace
@@ -31,7 +35,8 @@ heartbeats::heartbeats(util::scheduler& clock, rpc::transport& peers, const clus
       view_(view),
       time_(time),
       incarnation_(incarnation),
-      position_(std::move(position)) {
+      position_(std::move(position)),
+      stand_in_budget_(stand_in_rounds_a_second, stand_in_burst, clock.now_ms()) {
   pulses_.once(0, [this] {
     pulses_.every(heartbeat_period_ms, [this] { pulse(); });
     pulse();
@@ -86,16 +91,33 @@ void heartbeats::tell_origins(cluster::topic about, std::string bytes) {
 
 void heartbeats::pulse() {
   subscribers_.prune();
-  relay_selector_.next_round();
+  relay_selector_.next_round(panicking_(), current());
   update_duty();
   wire::packet packet;
   packet.mutable_up()->set_incarnation(incarnation_);
   packet.mutable_up()->set_clock_ms(clock_.now_ms());
-  if (duty_ != duty::none) {
+  if (duty_ != duty::none && may_call_outside()) {
     pulse_upstreams(packet);
     survey_.next_round(duty_ == duty::standby, current());
   }
   pulse_relays(std::move(packet));
+}
+
+/// A machine that hears none of its site has probably lost its own link, and calling further only loads that.
+bool heartbeats::may_call_outside() {
+  if (!relay_selector_.stands_in()) {
+    return true;
+  }
+  const bool allowed = stand_in_budget_.available(clock_.now_ms()) > 0;
+  if (allowed) {
+    stand_in_budget_.spend(clock_.now_ms());
+  }
+  return allowed;
+}
+
+bool heartbeats::serves_site_peers() const {
+  return std::ranges::any_of(subscribers_.regular_subscribers(),
+                             [this](node_id each) { return kind_of(view_, each) == peer_kind::site; });
 }
 
 void heartbeats::update_duty() {
@@ -203,6 +225,9 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     relay_selector_.answered(from, vouching || !current());
   } else if (vouching) {
     upstream_selector_.vouched(from, clock_.now_ms() - beat.vouched_ms());
+    if (kind_of(view_, from) == peer_kind::origin || serves_site_peers()) {
+      stand_in_budget_.add(1, clock_.now_ms());
+    }
   }
   for (const wire::note& note : beat.site_notes()) {
     if (note.from() != view_.self() && view_.knows(note.from())) {
@@ -234,6 +259,9 @@ void heartbeats::hear(node_id from, const wire::feed_query& query) {
 
 void heartbeats::hear(node_id from, const wire::feed_answer& answer) {
   survey_.on_answer(from, answer, current_until_ms());
+  if (fresh(answer.queried_ms()) && !answer.has_feed()) {  // the origins are down, and the survey must go on
+    stand_in_budget_.add(0.5, clock_.now_ms());
+  }
   if (answer.has_keys()) {
     take_broadcast(answer.keys());
   }

@@ -64,6 +64,7 @@ class heartbeats {
   void tell_site(cluster::topic about, std::string bytes);
   void tell_origins(cluster::topic about, std::string bytes);
   void tell_stranded_sites(std::function<std::string()> keys_note) { keys_note_ = std::move(keys_note); }
+  void follow_panic(std::function<bool()> panicking) { panicking_ = std::move(panicking); }
   gossip_inbox& site_notes() { return site_notes_; }
   gossip_inbox& broadcasts() { return broadcasts_; }
 
@@ -71,6 +72,8 @@ class heartbeats {
   [[nodiscard]] bool fresh(millis vouched_ms) const { return clock_.now_ms() - vouched_ms <= currency_ms; }
   void pulse();
   void update_duty();
+  [[nodiscard]] bool may_call_outside();
+  [[nodiscard]] bool serves_site_peers() const;
   void pulse_relays(wire::packet packet);
   void pulse_upstreams(wire::packet packet);
   void beat();
@@ -84,14 +87,16 @@ class heartbeats {
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
   std::function<std::string()> keys_note_;
+  std::function<bool()> panicking_ = [] { return false; };
 
   last_seen_table heard_{clock_};       // directly, and through neighbours that have lost the origins
   last_seen_table site_peers_{clock_};  // directly or through a relay
-  subscriber_table subscribers_{clock_, peers_, time_};
+  subscriber_table subscribers_{clock_, peers_, view_, time_};
   relay_selector relay_selector_{clock_, view_, peers_, site_peers_};
   upstream_selector upstream_selector_{clock_, view_};
   outage_survey survey_{clock_, peers_, view_};
   absl::btree_map<node_id, millis> relays_in_touch_ms_;
+  util::token_bucket stand_in_budget_;  // of rounds in which it calls outside the site
   duty duty_ = duty::none;
   std::optional<millis> vouched_ms_;
   std::optional<millis> confirmed_ms_;  // known once `vouched_ms_` is

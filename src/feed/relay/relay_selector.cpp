@@ -10,6 +10,11 @@ namespace {
 constexpr int suspect_after_rounds = 2;
 constexpr int failed_after_rounds = 3;
 constexpr std::uint64_t rounds_per_probe = 5;
+/// In panic, silence is believed after this many rounds without the feed.
+constexpr int rounds_to_believe_in_panic = 10;
+/// The burst tries a whole site once.
+constexpr double probes_a_second = 2;
+constexpr double probe_burst = 32;
 /// Machines that start together take this long to reach each other.
 constexpr std::uint64_t rounds_to_start = 10;
 /// How much of a round this machine must have spent listening for it to count.
@@ -39,8 +44,18 @@ std::vector<std::vector<node_id>> nearby_relay_orders(const cluster::map_view& v
   return sites;
 }
 
-void relay_selector::next_round() {
+relay_selector::relay_selector(const util::scheduler& clock, const cluster::map_view& view,
+                               const rpc::transport& peers, const last_seen_table& site_peers)
+    : clock_(clock),
+      view_(view),
+      peers_(peers),
+      site_peers_(site_peers),
+      probe_budget_(probes_a_second, probe_burst, clock.now_ms()) {}
+
+void relay_selector::next_round(bool panicking, bool has_feed) {
   ++round_;
+  rounds_unserved_ = has_feed ? 0 : std::min(rounds_unserved_ + 1, rounds_to_believe_in_panic);
+  holding_ = panicking && rounds_unserved_ < rounds_to_believe_in_panic;
   relays_.clear();
   probes_.clear();
   const std::vector<node_id> order = relay_order(view_, view_.own_site());
@@ -51,10 +66,12 @@ void relay_selector::next_round() {
     if (!has_failed(site_peer)) {
       relays_.push_back(site_peer);
     } else if (round_ % rounds_per_probe == 0 || site_peers_.within(site_peer, alive_ms)) {
-      probes_.push_back(site_peer);
+      probe(site_peer);
     }
   }
-  if (!round_counts()) {
+  const auto own_place = static_cast<std::size_t>(std::ranges::find(order, view_.self()) - order.begin());
+  stands_in_ = own_place >= relays_per_site && std::ranges::count(relays_, view_.self()) > 0;
+  if (!round_counts() || holding_) {
     return;
   }
   if (std::ranges::all_of(relays_,
@@ -78,10 +95,19 @@ bool relay_selector::round_counts() {
 }
 
 bool relay_selector::has_failed(node_id site_peer) {
-  if (site_peer != view_.self() && peers_.unreachable(site_peer)) {
+  if (site_peer != view_.self() && peers_.unreachable(site_peer) && !holding_) {
     unanswered_[site_peer] = failed_after_rounds;
   }
   return unanswered_[site_peer] >= failed_after_rounds;
+}
+
+bool relay_selector::probe(node_id site_peer) {
+  if (probe_budget_.available(clock_.now_ms()) == 0) {
+    return false;
+  }
+  probe_budget_.spend(clock_.now_ms());
+  probes_.push_back(site_peer);
+  return true;
 }
 
 // When both relays fall silent, much of the site may have gone with them. Trying two at a time would be slow.
@@ -91,15 +117,17 @@ void relay_selector::probe_further(const std::vector<node_id>& order) {
       break;
     }
     if (unanswered_[site_peer] < failed_after_rounds &&
-        std::ranges::find(relays_, site_peer) == relays_.end()) {
+        std::ranges::find(relays_, site_peer) == relays_.end() && probe(site_peer)) {
       unanswered_[site_peer] = suspect_after_rounds;
-      probes_.push_back(site_peer);
     }
   }
 }
 
 void relay_selector::answered(node_id site_peer, bool ready) {
   ever_answered_ = true;
+  if (std::ranges::count(relays_, site_peer) > 0) {
+    rounds_unserved_ = 0;
+  }
   if (int& silence = unanswered_[site_peer]; ready || silence < failed_after_rounds) {
     silence = 0;
   }

@@ -3,6 +3,7 @@
 //
 // Silence is counted in unanswered pulses, by the clock that leaves out stalls. So a machine that was frozen
 // suspects nobody when it wakes, and machines that share a starved host do not all turn to the origins.
+// Probes spend from a budget. In panic a machine keeps its relays, unless it has long been without the feed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +13,7 @@
 #include "cluster/map_view.h"
 #include "feed/relay/last_seen_table.h"
 #include "rpc/transport.h"
+#include "util/token_bucket.h"
 
 namespace touchline::feed {
 
@@ -27,11 +29,10 @@ std::vector<std::vector<node_id>> nearby_relay_orders(const cluster::map_view& v
 class relay_selector {
  public:
   relay_selector(const util::scheduler& clock, const cluster::map_view& view, const rpc::transport& peers,
-                 const last_seen_table& site_peers)
-      : clock_(clock), view_(view), peers_(peers), site_peers_(site_peers) {}
+                 const last_seen_table& site_peers);
 
   /// Chooses again, and counts one more pulse to each relay. Call it once a heartbeat.
-  void next_round();
+  void next_round(bool panicking, bool has_feed);
   /// A machine that was passed over gets its place back only when it is `ready` to be relied on.
   void answered(node_id site_peer, bool ready);
 
@@ -39,10 +40,13 @@ class relay_selector {
   [[nodiscard]] const std::vector<node_id>& relays() const { return relays_; }
   /// Machines worth asking this round whether they could be relays.
   [[nodiscard]] const std::vector<node_id>& probes() const { return probes_; }
+  /// This machine is a relay only because it does not hear those that the map would choose.
+  [[nodiscard]] bool stands_in() const { return stands_in_; }
 
  private:
   [[nodiscard]] bool has_failed(node_id site_peer);
   [[nodiscard]] bool round_counts();
+  bool probe(node_id site_peer);
   void probe_further(const std::vector<node_id>& order);
 
   const util::scheduler& clock_;
@@ -52,6 +56,10 @@ class relay_selector {
   absl::flat_hash_map<node_id, int> unanswered_;
   std::vector<node_id> relays_;
   std::vector<node_id> probes_;
+  util::token_bucket probe_budget_;
+  bool stands_in_ = false;
+  bool holding_ = false;     // no relay is given up in this round
+  int rounds_unserved_ = 0;  // with neither the feed nor an answer from a relay
   std::uint64_t round_ = 0;
   millis round_ms_ = 0;  // of the last round that counted, by the running clock
   bool ever_answered_ = false;

@@ -26,9 +26,10 @@ struct feed_times {
 /// read, so make it before the parts that read the view.
 class edge_feed : public follower, public outage_monitor, public cluster::gossip {
  public:
-  /// Without a break. 0 while it is not current.
   /// Nearby sites that lack the feed are given this, and hear it as a broadcast about keys.
   virtual void tell_stranded_sites(std::function<std::string()> keys_note) = 0;
+  /// While that is true, this machine keeps its relays (cluster/panic.h).
+  virtual void follow_panic(std::function<bool()> panicking) = 0;
 
   // For the one who copies the feed to other loops.
 

@@ -50,6 +50,7 @@ class feed_subscriber : public edge_feed {
   void on_site_message(cluster::topic about, cluster::gossip_handler handler) override;
   void tell_origins(cluster::topic about, std::string bytes) override;
   void on_broadcast(cluster::topic about, cluster::gossip_handler handler) override;
+  void follow_panic(std::function<bool()> panicking) override { beats_.follow_panic(std::move(panicking)); }
   void tell_stranded_sites(std::function<std::string()> keys_note) override {
     beats_.tell_stranded_sites(std::move(keys_note));
   }
