@@ -5,8 +5,6 @@
 // Silence is measured on the clock that leaves out stalls: it means nothing if this machine was not running.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <map>
 #include <optional>
@@ -83,7 +81,7 @@ class peer_health {
     keepalive_gaps gaps;
     bool ended = false;  // on purpose
   };
-  absl::flat_hash_map<node_id, keepalive_run> keepalives_;
+  std::map<node_id, keepalive_run> keepalives_;  // ordered, so that a seed replays the probes
   std::vector<node_id> fallbacks_;
   std::vector<node_id> told_;  // those of them that were in service at the last tick
   std::function<void(node_id)> on_keepalive_;
