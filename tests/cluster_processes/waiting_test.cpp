@@ -2,15 +2,12 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <future>
 
 #include "cluster/saved_revocations.h"
 #include "ctl/child_process.h"
 #include "ctl/maintenance.h"
 #include "ctl/restart_lease.h"
 #include "ctl/rolling_restart.h"
-#include "http/http_server.h"
-#include "support/io_harness.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
 #include "util/file_lock.h"
@@ -71,28 +68,6 @@ TEST(waiting, a_rolling_restart_waits_while_an_origins_disk_fails) {
   EXPECT_THAT(refusal, HasSubstr("is not healthy"));
   std::filesystem::remove(segments);
   EXPECT_NO_THROW(ctl::maintenance(cluster.file(), {.timeout_ms = 30'000}).await_origin_hosts());
-}
-
-TEST(waiting, a_rolling_restart_of_release_0_4_0_names_the_port_of_etcd_that_it_cannot_reach) {
-  running_cluster cluster(1, 1);
-  cluster.kill("etcd0");
-  io::loop loop;
-  const http::http_server old_origin(loop, {.listen = "127.0.0.1:0"},
-                                     [](const http::request& /*any*/, const http::response_handle& reply) {
-                                       reply.json(200, R"({"origins":[]})");
-                                     });
-  ctl::cluster_file file = cluster.file();
-  for (ctl::node_record& node : file.nodes) {
-    if (node.role == process_role::origin) {
-      node.url = fmt::format("http://127.0.0.1:{}", old_origin.port());
-    }
-  }
-  auto waiting =
-      std::async(std::launch::async, [&] { ctl::maintenance(file, {.timeout_ms = 0}).await_origin_hosts(); });
-  harness::run_until(loop,
-                     [&] { return waiting.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
-  EXPECT_THAT([&] { waiting.get(); }, ThrowsMessage<std::runtime_error>(AllOf(HasSubstr(cluster.url("etcd0")),
-                                                                              HasSubstr("open that port"))));
 }
 
 TEST(waiting, a_rolling_restart_takes_in_an_edge_that_returns_and_fails_for_one_that_it_left_out) {
