@@ -3,8 +3,11 @@
 
 import { readMetadata } from "./metadata.js";
 
-/** What is left in the buffer beyond the time that a download takes. It outlasts a failover. */
-const KEPT_S = 3;
+/**
+ * What a playing viewer keeps in the buffer beyond the time that a download takes. It outlasts the loss of a site,
+ * and with the rest of a 2 s segment it is within the 4 s in which a change must show.
+ */
+const KEPT_S = 1.5;
 
 export class BufferedSegments {
   /** @type {Map<number, {metadata: import('./metadata.js').Metadata, startS: number, taken?: boolean}>} */
@@ -97,6 +100,22 @@ export class BufferedSegments {
       : undefined;
   }
 
+  /**
+   * The first segment in which another sponsor stands in for the one that this segment shows, if that one has since
+   * been withdrawn. A withdrawal does not reach back, so fetching the segments between again would not help.
+   * @param {number} number
+   */
+  firstAfterWithdrawal(number) {
+    const sponsor = this.metadataOf(number)?.overlay.sponsor;
+    const later = [...this.#segments]
+      .filter(([each, { metadata }]) => each > number && metadata.overlay.sponsor)
+      .filter(([, { metadata }]) => metadata.viewer.preferences?.sponsor === sponsor)
+      .sort(([a], [b]) => a - b);
+    const shows = later.map(([, { metadata }]) => metadata.overlay.sponsor);
+    const first = later.at(shows.lastIndexOf(sponsor) + 1);
+    return first && { number: first[0], startS: first[1].startS };
+  }
+
   /** @param {number} number */
   #isStale(number) {
     const { metadata, taken } = this.#segments.get(number) ?? {};
@@ -110,7 +129,7 @@ export class BufferedSegments {
 
   #replaceable() {
     const tooOld = this.#newestTooOld;
-    const keptUntilS = this.#video.currentTime + KEPT_S + this.#session.refetchS;
+    const keptUntilS = this.#video.currentTime + (this.#video.paused ? 0 : KEPT_S) + this.#session.refetchS;
     return [...this.#segments].filter(([number, { startS }]) => number > tooOld && startS > keptUntilS);
   }
 

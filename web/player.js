@@ -29,6 +29,8 @@ export { Session, join } from "./session.js";
 const BASE = "https://touchline.invalid/";
 /** Leaves at least one segment in the buffer, which outlasts a failover. */
 const SEGMENTS_BEHIND = 2;
+/** A viewer with more than this between its picture and the newest segment has paused or stalled. */
+const MOST_SEGMENTS_BEHIND = SEGMENTS_BEHIND + 2;
 /** Hardly noticed, and it makes up ten seconds in a hundred. */
 const CATCH_UP_RATE = 1.1;
 /** The states of hls.js from asking for a segment until that is in the buffer. */
@@ -335,27 +337,54 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
     language = wanted;
     if (!started) return;
     buffered.replaceStale();
-    if (stranded === undefined) replaceFromArchive().catch(() => {}); // playing says why
+    skipWithdrawnSponsor();
+    if (stranded === undefined) replaceStranded().catch(() => {}); // playing says why
   };
-  /** @type {number | undefined} The next segment, while it is about to be fetched again as old video. */
+  /** A viewer who has gone back on purpose sees the sponsors of that time. */
+  const skipWithdrawnSponsor = () => {
+    const { playing, liveEdge } = session;
+    if (video.paused || playing === undefined || liveEdge === undefined) return;
+    const first = buffered.firstAfterWithdrawal(playing);
+    if (first && first.number > playing + MOST_SEGMENTS_BEHIND)
+      video.currentTime = first.startS + LAST_FRAMES_S;
+  };
+  /** @type {number | undefined} The next segment, while it is about to be fetched again as old video, or skipped. */
   let stranded;
-  const replaceFromArchive = async () => {
+  const replaceStranded = async () => {
     const next = (session.playing ?? NaN) + 1;
     const startS = buffered.startIfStranded(next);
     if (startS === undefined) return;
     stranded = next;
     try {
       const { newest, segment_ms, rewind_s = 0 } = await session.timeline();
-      // The buffer is given up only if the archive will have the video for as long as that could.
-      if (((newest - next) * segment_ms) / 1000 + SETTINGS.maxBufferLength > rewind_s) return;
+      // The archive must have the video for as long as the buffer could.
+      const isArchived = ((newest - next) * segment_ms) / 1000 + SETTINGS.maxBufferLength <= rewind_s;
+      // Otherwise the viewer's place is given up only so that no old sponsor is billed.
+      const oldSponsor = buffered.metadataOf(next)?.viewer.preferences?.sponsor;
+      if (!isArchived && oldSponsor === buffered.preferences?.sponsor) return;
       const isNext = () => started && session.playing === next - 1;
       while (isNext() && video.currentTime < startS - LAST_FRAMES_S) await sleep(POLL_MS, stopped.signal);
-      if (isNext()) restartAt(next);
+      if (isNext()) restartAt(isArchived ? next : Math.max(newest + 1 - SEGMENTS_BEHIND, next));
     } finally {
       stranded = undefined;
     }
   };
   session.events.addEventListener("preferences", followPreferences, { signal: stopped.signal });
+  video.addEventListener("play", () => started && followPreferences(), { signal: stopped.signal });
+
+  let leavingSlates = false;
+  /** A viewer at the live edge just plays its last slates out. */
+  const leaveSlates = async () => {
+    const { playing = Infinity, liveEdge = 0 } = session;
+    if (leavingSlates || !started || (!video.paused && liveEdge - playing <= MOST_SEGMENTS_BEHIND)) return;
+    leavingSlates = true;
+    try {
+      await seek((await session.timeline()).rewind_s ? playing : Infinity);
+    } finally {
+      leavingSlates = false;
+    }
+  };
+  session.events.addEventListener("lifted", () => leaveSlates().catch(() => {}), { signal: stopped.signal });
 
   // hls.js counts in target durations, which leave room for a long segment. It picks its start as it gets the first
   // playlist, so this must come before.
@@ -380,6 +409,8 @@ export function play({ Hls, video, session, onSegment, onError, maxHeight = Infi
 
   hls.loadSource(`${BASE}master.m3u8`);
   hls.attachMedia(video);
+  // Chromium pauses muted video that only its `autoplay` has started whenever it is out of view.
+  if (video.autoplay) video.play().catch(() => {});
   let seeks = 0;
   /**
    * @param {number} segment

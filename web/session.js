@@ -143,7 +143,10 @@ export class Session {
   onConnection = () => {};
   /** @type {(load: string | null) => void} Told when the serving machine becomes "slow" or "full", or on time (null). */
   onLoad = () => {};
-  /** Dispatches "playlist" when that of track 0 has been read, and "preferences" when a change is confirmed. */
+  /**
+   * Dispatches "playlist" when that of track 0 has been read, "preferences" when a change is confirmed, and "lifted"
+   * when the match comes again while slates are still to be played.
+   */
   events = new EventTarget();
   /** @type {number | undefined} The segment on the screen, which a player sets. Later ones stay listed. */
   playing;
@@ -514,6 +517,8 @@ export class Session {
     if (segment.status === 200) this.#hold(number, segment);
     else if (segment.status !== 410) insist(segment);
     else if (this.#start !== undefined) await this.#lookPast(number, signal);
+    if (segment.status === 200 && this.blackedOut && number > this.#lastSlate)
+      this.events.dispatchEvent(new Event("lifted"));
     // Only a segment that was waited for has no age.
     if (segment.status === 200 && !segment.headers.has("Touchline-Age")) this.#start = undefined;
     return segment.status === 200;

@@ -85,7 +85,7 @@ export class Controls {
     byId("sound").textContent = video.muted ? "Sound on" : "Mute";
     byId("subtitles").hidden = this.#hls.subtitleTracks.length === 0;
     byId("subtitles").textContent = this.#hls.subtitleTrack >= 0 ? "Subtitles off" : "Subtitles on";
-    this.#showLive(notice !== "");
+    this.#showLive(notice !== "" && !this.#session.blackedOut);
     if (video.ended && !this.seekBar) this.stop();
   }
 

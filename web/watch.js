@@ -26,7 +26,7 @@ import { SeekBar } from "./watch-timeline.js";
 
 const { Hls } = /** @type {{Hls: typeof import('hls.js').default}} */ (/** @type {unknown} */ (window));
 
-const SAVED = "Saved. It shows once the buffered video has played.";
+const SAVED = "Saved. It shows in a few seconds.";
 const NO_SPONSOR = "Your choices will show again once the match has a sponsor that your membership allows.";
 
 const BLACKOUT_RETRY_MS = 15000;

@@ -116,9 +116,12 @@ async function launch(t, env, sites, options) {
 }
 
 /** A page in a new browser. An uncaught exception in it fails the test. */
-export async function openPage(t, url) {
+export async function openPage(t, url, args = []) {
   const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
+  const browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM ?? onPath.find(existsSync),
+    args,
+  });
   const page = await browser.newPage({ viewport: { width: 1400, height: 680 }, ignoreHTTPSErrors: true });
   const errors = [];
   page.on("pageerror", (error) => errors.push(error.message));
