@@ -55,6 +55,13 @@ On real processes, 6,000 viewers with these rules played against 24 edges of 0.7
 
 So our own players' budget does not save a network whose audience is mostly other people's. The edges must do that.
 
+Where standbys are open and handshakes are quick, the budget changes nothing. Two sites of seven were lost under 900 module players over HTTPS, which displaced 244. Nobody was late in any of these single runs.
+
+| All viewers' dials, old → new | In the first 2 s | In 14 s, with every new standby |
+|---|---|---|
+| Killed | 140 → 133 | 702 → 681 |
+| Frozen | 59 → 67 | 244 → 244 |
+
 ## What it costs
 
 - After a fault that has emptied the bucket, a viewer with no open connection waits up to 8 s for its next dial, against 4 s before. It needs 24 s more to have its reserve again.
