@@ -18,7 +18,6 @@ namespace {
 
 using ctl::process_role;
 using ::testing::HasSubstr;
-using ::testing::ThrowsMessage;
 
 TEST(waiting, an_add_that_is_repeated_waits_as_the_first_did_and_undrains_nothing) {
   const running_cluster cluster(3, 1);
