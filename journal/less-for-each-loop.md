@@ -31,7 +31,7 @@ Copying the functions was 1% of the loop in a profile with glibc. They stay.
 
 [An earlier trial](roofline.md) found no gain from mimalloc, on edges of one core with fewer viewers, where the kernel's send hides it. With 12,000 viewers and write threads, `malloc` and `free` were 9% of the loop.
 
-Only the server and the benchmarks' own servers link it. The edge had told glibc to keep freed memory, so that the large buffers of each segment cost no page faults. mimalloc is told the same for 3 s, which is longer than a segment.
+Only the server and the benchmarks' own servers link it. The edge had told glibc to keep freed memory, so that the large buffers of each segment cost no page faults. mimalloc is told the same for 3 s, which is longer than a segment. The table's 10 s gained stand-ins nothing and cost 120 MiB, so this rests on the earlier finding, and has not been timed with HD by itself.
 
 Huge pages take another tenth off the loop. They are left off, since each thread of each node would hold megabytes more, and a rehearsal runs hundreds of nodes on one host. `MIMALLOC_LARGE_OS_PAGES=1` in an edge's environment turns them on.
 They are worth trying again when a host has one edge with a loop on each core.
@@ -51,3 +51,33 @@ The server's second walk, for pinned buffers, is now skipped while a running cou
 
 The others stay. They ask who has been silent for 3 s, which changes with no event, so a running count needs a list in order of last request. Moving a viewer in that list touches two other slots for each request, and the scans'
 cost is likewise their cache misses. So it would gain well under the 1 µs that the first two take together, which is less than the benchmark's noise. They also divide among the loops.
+
+## Beside other servers, with one loop
+
+These are commit 9b67bd1a, which also has [the mirror](loops.md#the-mirror), on six cores of another VM of that kind. Two trials ran at a time, each with eight cores of viewers and three segments measured.
+**Its host was busy:** the vCPUs waited 59, 1,149 and 267 s in the three rounds, of about 2,500 s used. So these give the order of the servers, and are no figures for the docs. A dash means that over 1% of the viewers never got the segment.
+
+| Row | Server | Burst, ms | All threads, µs | Busiest thread, µs |
+|---|---|---|---|---|
+| 18,000 stand-ins | One edge | 165, 221, 202 | 46, 60, 53 | 24, 35, 28 |
+| | Six edges | 103, 176, 136 | 56, 73, 68 | 9, 12, 11 |
+| | Lean | 77, 171, 154 | 29, 37, 34 | 5, 7, 6 |
+| | h2o | 188, 172, 179 | 44, 45, 41 | 10, 8, 10 |
+| | nginx | 131, 201, 110 | 38, 49, 32 | 7, 9, 6 |
+| 6,000 in HD | One edge | 222, 2,007, 369 | 1,134, 1,632, 1,622 | 178, 258, 256 |
+| | The same before these changes | 222, –, 512 | 1,142, 1,579, 1,589 | 171, 234, 237 |
+| | Six edges | 252, 2,062, 250 | 1,322, 1,853, 1,351 | 218, 310, 239 |
+| | Lean | 440, 591, 452 | 1,074, 1,383, 1,128 | 193, 236, 196 |
+| | h2o | 283, 2,206, 355 | 1,398, 1,865, 1,427 | 266, 326, 298 |
+| | nginx | 1,403, –, 451 | 1,719, 1,952, 1,735 | 333, 329, 306 |
+| The same over HTTP/2 | One edge | –, –, – | 1,280, 669, 1,306 | 317, 173, 315 |
+| 3,000 browsers | One edge | –, –, – | 1,278, 1,395, 1,396 | 627, 619, 628 |
+| | The same before these changes | –, –, – | 1,381, 1,233, 1,315 | 643, 625, 638 |
+| | Six edges | 213, 197, 140 | 2,725, 2,632, 2,201 | 439, 450, 387 |
+
+One edge took 3,893, 2,282 and 4,857 joins a second.
+
+- **HD gained nothing.** Its time is the cipher's and the kernel's. The loop's part was 4 to 10% higher in all three pairs, which is within this host's noise and has not been traced. The edge held 34 to 47 MiB more.
+- **The one loop is what stands in the way.** Over HTTP/2 it is full: 627 µs for each of 3,000 browsers is 94% of the period. They got 49 to 63% of their segments, against 50 to 72% before, and six edges gave them all. Such a row's processor time is for work that was not finished.
+- **The lean server's burst in HD is longer than the edge's,** though it uses less processor. That has not been traced either, so its burst is no floor here. Eight cores of viewers may also be too few for that row.
+- The six edges answered 772 to 2,027 requests in HD with errors, and still delivered every measured segment. The benchmark counts errors from the first join on, and does not say which they were.
