@@ -98,6 +98,10 @@ add_dependencies(touchline-tools touchline-transcoder)
 add_dependencies(touchline touchline-tools)
 
 touchline_tests(end_to_end)
+touchline_tests(many_edges 3)
+# A third of their time would go on the allocator and on misses of the TLB.
+set_property(TEST many_edges.1 many_edges.2 many_edges.3 APPEND PROPERTY
+             ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=60000)
 touchline_tests(cluster_processes 16 FailingOver.* later_revocations.*_starts_last)
 foreach(shard RANGE 1 16)
   set_tests_properties(cluster_processes.${shard} PROPERTIES COST 150)  # at up to 3 minutes, they start early

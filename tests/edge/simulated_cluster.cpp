@@ -54,9 +54,9 @@ void simulated_cluster::add_router(simulated_edge& machine) {
     settings_ = {.secrets = {.member_secrets = {member_secret}, .session_keys = keys_},
                  .sign_in = {.accept_member_secret = true}};
   }
-  const cluster::node_context context{settings_, *unused_loop_, machine.peers_, machine.view, machine.time_};
+  const cluster::node_context context = machine.node_context(settings_, *unused_loop_);
   routers_.emplace_back(std::bind_front(
-      &edge_routes::handle, std::make_shared<edge_routes>(context, machine.core, *machine.real_sessions_)));
+      &edge_routes::handle, std::make_shared<edge_routes>(context, machine.core, machine.real_sessions())));
 }
 
 void simulated_cluster::seal() {

@@ -213,14 +213,18 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                                     });
     });
   }
+  /// Whether its kernel would answer a SYN now.
+  bool takes_call() {
+    const bool backlog_full =
+        host.now_ms() < backlog_limited_until_ms_ && std::ssize(accepts_.unread) >= max_backlog_;
+    const bool ignored = backlog_full || (door_share < 1 && !world_.chance(door_share));
+    ignored_ += ignored ? 1 : 0;
+    return !ignored;
+  }
   /// Any other input. `wanted` says whether its sender still waits.
   void enqueue(
       input kind, std::function<void()> handle, const std::function<bool()>& wanted = [] { return true; }) {
-    const bool new_connection = kind == input::new_connection;
-    const bool backlog_full =
-        host.now_ms() < backlog_limited_until_ms_ && std::ssize(accepts_.unread) >= max_backlog_;
-    if (new_connection && (backlog_full || (door_share < 1 && !world_.chance(door_share)))) {
-      ++ignored_;
+    if (kind == input::new_connection && !takes_call()) {
       // The caller's kernel tries again, if the caller is still waiting.
       world_.at(world_.now_ms() + 1000, [=, this] {
         if (wanted()) {
@@ -229,6 +233,11 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
       });
       return;
     }
+    enqueue_taken(kind, std::move(handle));
+  }
+  /// The same, once its call has been taken.
+  void enqueue_taken(input kind, std::function<void()> handle) {
+    const bool new_connection = kind == input::new_connection;
     backlogged_since_ms_ = accepts_.unread.empty() ? host.now_ms() : backlogged_since_ms_;
     reader& reading = kind == input::prompt_request ? prompt_reads_ : reads_;
     (new_connection ? accepts_ : reading)
@@ -271,6 +280,13 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     own_link_.mbit_s = costs.link_mbit_s;
     return link_;
   }
+
+  /// These three need a disk and the real feed in its surroundings.
+  cluster::node_context node_context(cluster::node_settings& settings, io::loop& unused) {
+    return {settings, unused, peers_, view, time_};
+  }
+  sessions::edge_sessions& real_sessions() { return *real_sessions_; }
+  feed::feed_subscriber& real_feed() { return *real_feed_; }
 
   /// A heartbeat has come from an origin.
   void hear_time(millis unix_ms) { time_.set(unix_ms); }
@@ -330,8 +346,6 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   fake_compositor compositor;
 
  private:
-  friend class simulated_cluster;
-
   struct reader {
     std::deque<std::function<void()>> unread;
     util::timer timer;

@@ -5,6 +5,9 @@
 // unless they call spend_cpu(); work that then has to wait is ordered by priority class, as in the real loop.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <deque>
@@ -56,13 +59,16 @@ class fake_world {
     }
     using scheduler::after;
     timer_id after(millis delay_ms, util::priority level, std::function<void()> task) override {
-      const timer_id id = ++last_timer_;
+      // The id carries the class, so that std::function can hold the event without allocating.
+      const timer_id id = (++last_timer_ * util::priority_count) + index_of(level);
       timers_.emplace(id, std::move(task));
-      world_.at(local_ms() + std::max<millis>(delay_ms, 0),
-                [this, id, level] { run(level, [this, id] { fire(id); }); });
+      world_.at(local_ms() + std::max<millis>(delay_ms, 0), [this, id] {
+        run(static_cast<util::priority>(id % util::priority_count), [this, id] { fire(id); });
+      });
       return id;
     }
-    void cancel(timer_id id) override { timers_.erase(id); }
+    /// The task is destroyed outside the table, since what it holds may set or cancel other timers.
+    void cancel(timer_id id) override { timers_.extract(id); }
 
     bool send(node_id to, rpc::channel on, std::string_view bytes) override {
       if (queued_bytes(to, on) >= rpc::max_queued_bytes(lane_of(on))) {
@@ -128,7 +134,7 @@ class fake_world {
       killed_ = true;
       paused_ = false;
       ++life_;
-      timers_.clear();
+      std::exchange(timers_, {});
       receivers_.clear();
       drain_handlers_.clear();
       link_free_us_.clear();
@@ -255,7 +261,7 @@ class fake_world {
     bool killed_ = false;
     std::uint64_t life_ = 0;
     timer_id last_timer_ = 0;
-    std::unordered_map<timer_id, std::function<void()>> timers_;
+    absl::flat_hash_map<timer_id, std::function<void()>> timers_;
     std::map<rpc::channel, receiver> receivers_;
     std::map<rpc::channel, std::function<void(node_id)>> drain_handlers_;
     std::map<std::pair<node_id, rpc::lane>, std::int64_t> link_free_us_;
@@ -288,14 +294,18 @@ class fake_world {
   [[nodiscard]] millis running_now_ms() const { return running_ != nullptr ? running_->local_ms() : now_ms_; }
   /// Runs a task outside any node, whatever is paused or dead.
   void at(millis when_ms, std::function<void()> task) {
-    events_.emplace(std::max(when_ms, now_ms_), std::move(task));
+    events_[std::max(when_ms, now_ms_)].tasks.push_back(std::move(task));
   }
   void run_for(millis span_ms) {
     const millis end_ms = now_ms_ + span_ms;
     while (!events_.empty() && events_.begin()->first <= end_ms) {
-      auto event = events_.extract(events_.begin());
-      now_ms_ = event.key();
-      event.mapped()();
+      auto& [when_ms, due] = *events_.begin();
+      now_ms_ = when_ms;
+      const std::function<void()> task = std::move(due.tasks[due.done++]);
+      if (due.done == due.tasks.size()) {
+        events_.erase(events_.begin());
+      }
+      task();
     }
     now_ms_ = end_ms;
   }
@@ -340,6 +350,12 @@ class fake_world {
   std::function<bool(node_id from, node_id to, rpc::channel on, std::string_view bytes)> filter;
 
  private:
+  /// In the order in which they were scheduled.
+  struct moment {
+    std::vector<std::function<void()>> tasks;
+    std::size_t done = 0;
+  };
+
   void transmit(node_id from, node_id to, rpc::channel on, std::string_view bytes, millis left_ms) {
     if ((filter && !filter(from, to, on, bytes)) || !connected(from, to) || chance(network.loss)) {
       ++losses_[std::minmax(from, to)];
@@ -376,7 +392,7 @@ class fake_world {
   millis now_ms_ = 1'000'000;
   const node* running_ = nullptr;
   std::deque<node> nodes_;
-  std::multimap<millis, std::function<void()>> events_;  // equal times keep their order
+  absl::btree_map<millis, moment> events_;
   std::set<std::pair<node_id, node_id>> cuts_;
   std::map<std::pair<node_id, node_id>, std::uint64_t> losses_;  // as if their connection had broken
   std::unordered_map<std::uint64_t, millis> last_arrival_ms_;
