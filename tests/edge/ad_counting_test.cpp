@@ -247,8 +247,8 @@ TEST_F(house_break, an_earlier_releases_receipt_counts_as_it_did_and_never_twice
   EXPECT_EQ(totals(), whole_ad);
 }
 
-struct served_break : ::testing::Test, ad_watcher {
-  served_break() : ad_watcher(1) {
+struct tracked_viewer : ad_watcher {
+  explicit tracked_viewer(std::uint64_t seed = 1) : ad_watcher(seed) {
     tracked = {"start", "firstQuartile", "midpoint", "thirdQuartile", "complete"};
     watch(0);
     watch(0);
@@ -266,6 +266,8 @@ struct served_break : ::testing::Test, ad_watcher {
   }
   [[nodiscard]] std::multiset<std::string> every_event() const { return {tracked.begin(), tracked.end()}; }
 };
+
+struct served_break : ::testing::Test, tracked_viewer {};
 
 TEST_F(served_break, beacons_wait_for_the_hole_and_go_once_from_whichever_edge_fills_it) {
   play_all(0, {0, 1, 2, 4, 5, 6, 7}, false);
@@ -299,19 +301,38 @@ TEST_F(served_break, known_issue_without_receipts_the_rest_of_that_ad_has_none) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events, every_event()), "");
 }
 
-TEST_F(served_break, known_issue_two_edges_that_store_at_one_moment_both_send_them) {
-  cluster.world.run_for(segment_period_ms);
-  cluster.world.network.delay_ms = 50;
-  play_all(1, {1}, false);  // so that both know the pod
-  play_all(0, {1}, false);
-  ASSERT_THAT(events_reported(), ::testing::IsEmpty());
-  cluster.world.run_for(storing_ms);
-  for (const node_id at : {0, 1}) {
-    hedge(at).reports_delivery = true;
+/// Of those seeds, the number in which two edges that deliver an ad's start at one moment both report it.
+int seeds_with_a_repeated_start(std::uint64_t first_seed, std::uint64_t last_seed) {
+  int repeated = 0;
+  for (std::uint64_t seed = first_seed; seed <= last_seed; ++seed) {
+    tracked_viewer viewer(seed);
+    viewer.cluster.world.run_for(segment_period_ms);
+    viewer.cluster.world.network.delay_ms = 50;
+    viewer.play_all(1, {1}, false);  // so that both know the pod
+    viewer.play_all(0, {1}, false);
+    EXPECT_THAT(viewer.events_reported(), ::testing::IsEmpty());
+    viewer.cluster.world.run_for(storing_ms);
+    for (const node_id at : {0, 1}) {
+      viewer.hedge(at).reports_delivery = true;
+    }
+    viewer.cluster.world.run_for(segment_period_ms);
+    const std::size_t starts = viewer.events_reported().count("start");
+    EXPECT_GE(starts, 1);
+    repeated += starts > 1 ? 1 : 0;
   }
-  cluster.world.run_for(segment_period_ms);
-  const std::size_t starts = events_reported().count("start");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starts, 1), "");
+  return repeated;
+}
+
+TEST(two_edges_of_a_viewer, seldom_store_at_one_moment_and_so_seldom_repeat_a_beacon) {
+  EXPECT_LE(seeds_with_a_repeated_start(1, 60), 15);  // most of them, if edges keep one phase
+}
+
+TEST(two_edges_of_a_viewer, known_issue_both_send_a_beacon_if_they_store_within_a_round_trip) {
+  int repeated = 0;
+  for (std::uint64_t seed = 1; seed <= 200 && repeated == 0; ++seed) {
+    repeated = seeds_with_a_repeated_start(seed, seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated, 0), "");
 }
 
 /// The break has room for one ad, and begins about 6 s after the answer.

@@ -78,9 +78,11 @@ void delivery_writer::release_mark(const place& where) {
   metrics().pending_deliveries.Decrement();
 }
 
+/// Every edge's first delivery is of the same segment, so each has a random phase. Otherwise they would all
+/// write at once, and a viewer's two edges would both find its beacons unsent (beacon_turns.h).
 void delivery_writer::schedule() {
   if (!timer_.pending()) {
-    end_period_at(clock_.now_ms() + period_ms);
+    end_period_at(clock_.now_ms() + period_ms - (writer_ % period_ms));
   }
 }
 
