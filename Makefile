@@ -15,10 +15,11 @@
 JOBS ?= $(shell scripts/jobs)
 PREFIX ?= /usr/local
 RELEASE := build/release
-SANITIZE := build/sanitize
-RACES := build/races
-FUZZ := build/fuzz
-LINT := build/lint
+OTHER_BUILDS := build
+SANITIZE := $(OTHER_BUILDS)/sanitize
+RACES := $(OTHER_BUILDS)/races
+FUZZ := $(OTHER_BUILDS)/fuzz
+LINT := $(OTHER_BUILDS)/lint
 RUN_TESTS := $(RELEASE)/with_sparse_logs scripts/run-tests
 # Clang compiles sanitized code in two thirds of the time that g++ takes.
 CLANG := -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
@@ -56,7 +57,7 @@ races-build: configure
 	cmake --build $(RACES) --parallel $(JOBS) --target io_tests http_tests store_tests cluster_processes_tests
 
 fuzz: fuzz-build
-	tests/fuzz/run
+	FUZZ=$(FUZZ) tests/fuzz/run
 
 fuzz-build:
 	scripts/install-packages build clang
