@@ -83,7 +83,10 @@ void admission_controller::assume_limit(const load& network, const load& own) {
   const std::uint32_t others = network.machines - own.machines;
   const bool others_are_full = 2 * (network.full_links - own.full_links) > others &&
                                network.viewers - own.viewers >= min_witnesses * others;
-  if (own.viewers == 0 ? others_are_full : own.machines == 0) {
+  // One that has only lost the feed keeps its viewers and its own measure. After a cut that is every machine,
+  // and they would share a sum of nothing.
+  const bool out_of_service = own.machines == 0 && own.bound == 0;
+  if (own.viewers == 0 ? others_are_full : out_of_service) {
     assumes_until_ms_ = clock_.now_ms() + tune::dwell_ms();
   }
   // The others seem to have room as soon as viewers have moved here, since they remember a larger share.

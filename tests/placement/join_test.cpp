@@ -30,6 +30,19 @@ TEST(full_links, slow_the_joins_of_a_site_or_of_the_network_only_once_an_eighth_
   EXPECT_EQ(told_once_full(5), std::pair(-50L, -50L));
 }
 
+TEST(full_links, stop_no_joins_by_hearsay_after_every_machine_has_lost_the_feed) {
+  match_day day({.sites = 4});
+  day.fill(50);
+  for (const bool has_feed : {false, true}) {
+    for (node_id id = 0; id < day.sites.count(); ++id) {
+      day.sites[id].has_feed = has_feed;
+      day.sites[id].own_link_room = has_feed ? -1 : 0;
+    }
+    day.run_s(4);
+  }
+  EXPECT_EQ(day.sites[0].service->limit(), 100);
+}
+
 TEST_P(joins, mostly_go_to_the_owner_of_their_combination) {
   match_day day({.sites = 1, .machines = 5, .capacity = 500, .seed = GetParam()});
   day.fill(400);
