@@ -32,10 +32,47 @@ That weighed the stories equally, which was the mistake. The doubled goal is wha
 | Where to pair | Verdict |
 |---|---|
 | At the origin, by turning the second report into an amendment of the first | The earlier runbook has the desk delete its goal afterwards, which would then delete both. |
-| **In the tracker, afresh from the reports that stand** | Chosen. Deleting, amending and retracting need no rules of their own. A snapshot keeps the reports as they came. |
+| **In the tracker, afresh from the reports that stand** | Chosen. Deleting and amending need no rules of their own. A snapshot keeps the reports as they came. |
 
 The tracker did not know who had sent an event. It could have read `source`, but a stored match that is folded again would then get another score. So origins now add `touchline_source` as they store an event, and only that is read.
 Pairing uses only events that a segment already shows, so the first promise is untouched.
+
+## The first fix merged real incidents
+
+A tester, a model, played some fifty stories of two sources, and found scores that had been right before any pairing. Each report, as it arrived, took the nearest earlier one that was free. We had thought that retractions needed no rules of their own, and that was wrong.
+
+| Story | Gave | Cause |
+|---|---|---|
+| The supplier retracts a goal by mistake, and the desk enters it again. | 0-0 for 1-0 | It paired with the cancelled report. |
+| The desk has only the second of two goals, which is disallowed. The supplier's backlog has both. | 0-0 for 1-0 | The first to arrive took the desk's report, 50 s away, before the one with the same stamp came. |
+| The desk fills in a kick that the supplier missed, 56 s before that side's next. | 1-1 for 2-1 | It paired across the other side's kick. The supplier's stamp was also taken for a late one. |
+
+**Fix.** `report_pairing.cpp` gives each two reports a weight, or none, and `best_matching.cpp` finds the heaviest matching of one source's reports with the incidents of the sources before it. That is the best one for two sources, and need not be for three.
+It runs for every segment, so the reports are cut at each lull of a minute, and after 128 of them. That keeps the work in proportion to their number.
+These options were weighed on paper, and only the last was built.
+
+| Matching | Verdict |
+|---|---|
+| The nearest pair first, greedily | The cards of a melee have nearly one stamp. A report with no player takes the partner that a named one needs. |
+| An alignment of the two sequences, as in a diff | Right for goals and kicks, but sources list simultaneous cards and substitutions in any order. |
+| The most pairs | If one source has kicks 1 to 4 and the other 3 to 6, it shifts them by 56 s and loses two. |
+| **The greatest weight, where a pair within 15 s outweighs dozens that are further apart** | Chosen. The gap is squared, so reports that are alike pair in order. |
+
+A pair that is over 15 s apart needs a reason to think that one stamp is late, and any evidence against that parts it: a goal or kick in between, a retraction in between, or the late one being the supplier's. We know the supplier only as the source that has sent a period.
+Only periods that are stamped before the report count. Otherwise a desk that sent `half_time` by hand would merge goals that had been apart.
+Where the evidence is mixed we count twice, since an operator can see that and delete one. So a desk that stamps each kick after the next has been taken doubles them.
+
+A report that arrives after a retraction is a new incident. The cost is that a supplier which runs behind the desk shows a disallowed goal until its own retraction comes, as it did before any pairing.
+
+The same tester found faults that were older. A kick that one source sent as a `goal` and the other as a `shootout_kick` counted twice. They now pair, but only after play, so that a penalty which is sent under the wrong type takes no goal away.
+An equaliser that a desk stamped just after the whistle became a kick when the shoot-out began. It now stays a goal if it is alone in that minute.
+
+**Measured.** The model test makes a match of 16 stoppages and 10 kicks, which two sources miss, mis-stamp and deliver in any order, within the manual's limits. The first fix got 202 of 300 seeds wrong. In 9 the score of play was wrong, in 4 kicks were lost, and nearly all the rest doubled kicks. Goals that the desk puts back were added to the model after that count. This fix gets none of 12,000 seeds wrong.
+On a busy machine, figures took 0.07 ms of processor for 40 goals that were 33 s apart, and 71 ms for a wild feed of 1,000 that were a second apart.
+
+**What remains** has the same events as a true story. Each source may report only one of two like incidents: two yellow cards for one player within 15 s, or two goals within a minute of which the desk's is the second and names no other scorer. They count as one.
+An equaliser that is stamped over a minute after the whistle is taken for the first kick. Amending its stamp to when it was scored mends that.
+One more could be mended. If a supplier retracts a goal and then deletes it, the desk's report counts again, because nothing is kept of a deleted one.
 
 ## The clock
 
@@ -43,4 +80,4 @@ Pairing uses only events that a segment already shows, so the first promise is u
 
 No rule can do better. A segment may use only events stamped at or before its own time, so it cannot look ahead to `extra_first`, and up to then the two stories are the same events.
 
-**Tests.** `two_sources.*`, in `tests/overlay/repeated_reports_test.cpp`. `football.known_issue_the_clock_runs_through_a_break_that_no_event_marks` is expected to fail.
+**Tests.** `two_sources.*`, in `tests/overlay/repeated_reports_test.cpp`, and all of `report_pairing_test.cpp`. `close_reports.known_issue_*` and `football.known_issue_the_clock_runs_through_a_break_that_no_event_marks` are expected to fail.

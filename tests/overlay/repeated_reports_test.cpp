@@ -1,55 +1,14 @@
 // A desk sends events by hand beside a supplier, as docs/match-day.md advises.
 #include <gtest/gtest.h>
 
-#include "overlay/folded_match.h"
-#include "overlay/input/event_register.h"
+#include "overlay/named_feeds.h"
 
 namespace touchline::overlay {
 namespace {
 
 using util::json;
 
-class two_sources : public ::testing::Test, protected folded_match {
- protected:
-  void send(std::string_view source, std::string_view id, std::string_view members, millis ago_ms = 0) {
-    const event_batch named = parse_with_glitches(
-        fmt::format(R"({{"source":"{}","id":"{}","time":{},{}}})", source, id, now_ms - ago_ms, members));
-    const event_batch numbered = names.number(named, folded.feed_seq() + 1, sources);
-    ASSERT_EQ(named.error + numbered.error, "");
-    for (const event& each : numbered.events) {
-      folded.apply(each);
-      never_restored.apply(each);
-    }
-    folded = match_tracker::restore(folded.snapshot()).value();
-    EXPECT_EQ(folded.figures(0), never_restored.figures(0));
-  }
-  void goal(std::string_view source, std::string_view id, millis ago_ms = 0, std::string_view player = "h9") {
-    send(source, id, fmt::format(R"("type":"goal","team":"home","player":"{}")", player), ago_ms);
-  }
-  void period(std::string_view source, std::string_view name) {
-    send(source, fmt::format("p{}", now_ms), fmt::format(R"("type":"period","period":"{}")", name));
-    now_ms += 300'000;
-  }
-  json next() {
-    sealed = seal_at(now_ms, sealed);
-    now_ms += 2000;
-    return json::parse(descriptors(info, sealed).of({}));
-  }
-  int score() { return next()["score"]["home"]; }
-  [[nodiscard]] match_state figures() const { return parsed(folded.figures(0)); }
-  static match_state parsed(const std::string& bytes) {
-    match_state state;
-    state.ParseFromString(bytes);
-    return state;
-  }
-
-  event_register names;
-  source_list sources;
-  match_tracker never_restored;
-  model::match_info info = match_with(R"({"languages":["en"],"stats":["score"],"sponsors":["a"]})");
-  model::seal sealed;
-  millis now_ms = 1799100000000;
-};
+class two_sources : public ::testing::Test, protected named_feeds {};
 
 TEST_F(two_sources, a_goal_counts_and_is_announced_once_however_late_the_desk_stamped_it) {
   int goals = 0;

@@ -11,6 +11,7 @@
 #include "overlay/match/match_clock.h"
 #include "overlay/match/players.h"
 #include "overlay/match/repeated_reports.h"
+#include "overlay/match/report_pairing.h"
 
 namespace touchline::overlay {
 namespace {
@@ -128,10 +129,25 @@ bool has_first_kick(const match_state& state, moment whistle) {
          std::ranges::count(state.periods(), goal.source(), &period_state::source) > 0;
 }
 
+/// The whistle, or a desk's goal that is alone in the minute after it. That is the last goal of play, stamped
+/// as it was entered, since a shoot-out takes longer to begin.
+moment end_of_play(match_state& state, moment whistle) {
+  auto soon_after = in_time_order({state.mutable_incidents(), state.mutable_kicks()});
+  std::erase_if(soon_after, [whistle](const incident& each) {
+    return each.type() == incident::card || each.type() == incident::retract ||
+           earliest_moment(each) < whistle || earliest_moment(each).first > whistle.first + max_typing_ms;
+  });
+  const auto is_by_hand = [&state](const incident& each) {
+    return each.type() == incident::goal && !each.source().empty() &&
+           std::ranges::count(state.periods(), each.source(), &period_state::source) == 0;
+  };
+  return soon_after.size() == 1 && is_by_hand(soon_after[0]) ? earliest_moment(soon_after[0]) : whistle;
+}
+
 /// A feed that reports scored kicks as goals need not say that the shoot-out has begun, since only kicks can
 /// follow extra time. But the goals of a feed that reports at least as many scored kicks as such were
 /// only entered late.
-std::optional<moment> unstated_start(match_state& state, match_phase phase) {
+std::optional<moment> unstated_start(match_state& state, match_phase phase, merge_findings merged) {
   const std::optional<moment> whistle = end_of_extra_time(state);
   if (!whistle) {
     return std::nullopt;
@@ -144,8 +160,9 @@ std::optional<moment> unstated_start(match_state& state, match_phase phase) {
   const std::ptrdiff_t scored = std::ranges::count_if(state.kicks(), &incident::scored);
   const bool opens =
       attempts == 1 && !end && phase == match_phase::running && has_first_kick(state, *whistle);
-  const bool has_begun = (attempts > 1 || opens) && (scored == 0 || goals > scored);
-  return has_begun ? whistle : std::nullopt;
+  const bool has_begun =
+      (merged.kicks_come_as_goals && !end) || ((attempts > 1 || opens) && (scored == 0 || goals > scored));
+  return has_begun ? std::optional(end_of_play(state, *whistle)) : std::nullopt;
 }
 
 /// Many feeds report a scored kick of the shoot-out as a goal.
@@ -294,8 +311,8 @@ void amend(match_state& state, std::uint64_t seq, std::optional<incident> action
 }
 
 void derive_from_incidents(match_state& state, match_phase phase) {
-  merge_repeated_reports(state);
-  if (const std::optional<moment> whistle = unstated_start(state, phase)) {
+  const merge_findings merged = merge_repeated_reports(state);
+  if (const std::optional<moment> whistle = unstated_start(state, phase, merged)) {
     mark_shootout(state, *whistle, earliest_moment);
   } else if (const std::optional<moment> start = shootout_start(state)) {
     mark_shootout(state, *start, moment_of);

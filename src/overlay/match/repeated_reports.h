@@ -4,7 +4,7 @@
 // - The merged incident has the first report's `seq`, so it is not news again.
 // - Reports are kept as they came, so amending or deleting one of them parts them again.
 //
-// journal/bugs/events-that-cannot-be-told-apart.md has the reasons for the limits.
+// report_pairing.h says which reports belong together.
 #pragma once
 
 #include "overlay/state.pb.h"
@@ -14,8 +14,12 @@ namespace touchline::overlay {
 /// For an amendment, so that a corrected scorer does not part two reports.
 void note_earlier_players(incident& amended, const incident& before);
 
+struct merge_findings {
+  bool kicks_come_as_goals = false;  // one source has sent as a goal what another has sent as a kick
+};
+
 /// Takes a state that has nothing derived.
-void merge_repeated_reports(match_state& state);
+merge_findings merge_repeated_reports(match_state& state);
 /// Puts back every incident as it was before that.
 void unmerge_reports(match_state& state);
 
