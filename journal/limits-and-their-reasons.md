@@ -1,6 +1,6 @@
 # Limits that are not listed as bugs, and why
 
-The [README's known issues](../README.md#known-issues) are the open bugs. The testers and reviewers, who are models, also listed the behaviour below. Each is impossible to mend, a choice that breaks no promise,
+The [known issues](../docs/known-issues.md) are the open bugs. The testers and reviewers, who are models, also listed the behaviour below. Each is impossible to mend, a choice that breaks no promise,
 or a missed goal for speed. Unless a row names a run or an entry, its reason comes from reading the code, and no fix was built.
 
 ## No fix is possible
@@ -46,7 +46,7 @@ or a missed goal for speed. Unless a row names a run or an entry, its reason com
 | A stock player gets 410 an hour after the whistle | A bill must become final, and such a player cannot be told to join again. |
 | `init` requires a link's rate only if a host or the shared URL is public | Scripts that follow 0.6.0's manual make trial clusters on private addresses, and must keep working. `init` cannot tell those from real hosts behind a NAT, and a node cannot refuse to start, since old settings must work too. For such hosts it prints a reminder, and the edges estimate the rate. |
 | Joins are refused to keep room for lost sites, and a slow host sends plain video | That is what promise 4 asks for. |
-| Some players need the manual's code for keys, low latency or a lost site, or cannot follow a rotation of keys | The faults are in those players. The README lists those that testers have met. |
+| Some players need the manual's code for keys, low latency or a lost site, or cannot follow a rotation of keys | The faults are in those players. The known issues list those that testers have met. |
 
 ## Missed goals for speed, and what has not been played
 

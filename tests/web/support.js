@@ -141,5 +141,5 @@ export async function openBarePage(t, edge) {
   return page;
 }
 
-/** For a bug in the README's known issues: `assertion` states the right value, and must be what fails. */
+/** For a bug in docs/known-issues.md: `assertion` states the right value, and must be what fails. */
 export const knownIssue = (assertion) => assert.throws(assertion, assert.AssertionError, "the bug is gone");
