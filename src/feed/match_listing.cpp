@@ -34,16 +34,12 @@ void match_listing::add(const model::match_info& match) {
 }
 
 void match_listing::describe(wire::position& held) const {
-  held.set_listing_version(static_cast<std::uint32_t>(count()));
   write(created_, *held.mutable_listing()->mutable_created());
   write(ended_, *held.mutable_listing()->mutable_ended());
   write(deleted_, *held.mutable_listing()->mutable_deleted());
 }
 
 bool match_listing::covers(const wire::position& named) const {
-  if (!named.has_listing()) {
-    return count() >= named.listing_version();
-  }
   return holds(created_, named.listing().created()) && holds(ended_, named.listing().ended()) &&
          holds(deleted_, named.listing().deleted());
 }

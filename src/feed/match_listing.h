@@ -20,8 +20,6 @@ class match_listing {
   [[nodiscard]] bool covers(const wire::position& named) const;
 
  private:
-  [[nodiscard]] std::size_t count() const { return created_.size() + ended_.size() + deleted_.size(); }
-
   id_set created_;
   id_set ended_;
   id_set deleted_;

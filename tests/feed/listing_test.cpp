@@ -151,9 +151,6 @@ TEST_F(listing, takes_a_few_bytes_of_a_heartbeat_after_a_whole_season) {
   EXPECT_LT(held.ByteSizeLong(), 50);
   EXPECT_TRUE(season.covers(held));
 
-  held.clear_listing();  // as release 0.4.0 sends it
-  EXPECT_EQ(held.listing_version(), 5000 + 4989 + 3998);
-  EXPECT_TRUE(season.covers(held));
   EXPECT_FALSE(match_listing().covers(held));
 }
 
