@@ -43,6 +43,19 @@ void maintenance::await_health(const name_list& machines) {
   }
 }
 
+void maintenance::await_nodes(const name_list& names, const std::function<void()>& check) const {
+  for (const std::string& name : names) {
+    await([&] {
+      const std::string blocker =
+          health_blocker(name, file_.node(name).url, "/healthz", client_options_for(file_));
+      if (!blocker.empty()) {
+        check();
+      }
+      return blocker;
+    });
+  }
+}
+
 void maintenance::await_whole_shards() {
   await([&] {
     const int count = ask("GET", "/v1/cluster").value("short_shards", 0);

@@ -76,6 +76,11 @@ util::json maintenance::ask(std::string_view verb, const std::string& target, st
   return answer;
 }
 
+void maintenance::pass_over(const name_list& origins) {
+  std::erase_if(origins_.nodes,
+                [&](const node_record& node) { return std::ranges::count(origins, node.name) > 0; });
+}
+
 bool maintenance::is_removed(const std::string& machine) {
   return entries({machine}).at(0).at("state") == "removed";
 }

@@ -68,7 +68,11 @@ class maintenance {
   void await_whole_shards();
   /// Waits as undrain() does, for every edge that has been neither drained nor removed. It changes nothing.
   void await_all_in_service();
-  /// The same for these new edges. One in a drained site need only be healthy.
+  /// Returns when all these nodes are healthy. `check` runs for as long as one is not, and may throw.
+  void await_nodes(const name_list& names, const std::function<void()>& check) const;
+  /// These origins are asked nothing more.
+  void pass_over(const name_list& origins);
+  /// The same as await_all_in_service() for these new edges. One in a drained site need only be healthy.
   void await_added(name_list edges);
 
  private:

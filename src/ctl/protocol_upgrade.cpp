@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 #include <mutex>
 
 #include "rpc/protocol.h"
@@ -12,10 +13,21 @@ namespace touchline::ctl {
 namespace {
 
 constexpr std::size_t restarts_at_once = 64;
+/// For so long, an origin may still list a node that it refused before that node was restarted.
+constexpr std::chrono::seconds refusals_last{22};
 
 /// Releases up to 0.7.0 do not say.
 int protocol_in(const util::json& status) {
   return status.value("protocol", 1);
+}
+
+std::string protocol_problem_in(const util::json& status) {
+  for (const std::string problem : status.at("problems")) {
+    if (problem.find("speaks protocol") != std::string::npos) {
+      return problem;
+    }
+  }
+  return "some nodes came back with another protocol";
 }
 
 /// A match whose video has stalled may go on at any moment.
@@ -68,14 +80,26 @@ name_list protocol_upgrade::run(maintenance& cluster, const cluster_file& file) 
       }
     });
   }
-  util::json status;
-  cluster.persist([&] { status = cluster.status(); });
-  if (protocol_in(status) != rpc::protocol_number) {
-    throw std::runtime_error(fmt::format(
-        "the origins came back with protocol {}; install this release on every host, and run this again",
-        protocol_in(status)));
-  }
-  std::erase_if(active, [&](const std::string& name) { return std::ranges::count(left_out, name) > 0; });
+  cluster.pass_over(left_out);
+  const auto require_upgrade = [&, restarted = std::chrono::steady_clock::now()] {
+    const util::json status = cluster.status();
+    if (protocol_in(status) != rpc::protocol_number) {
+      throw std::runtime_error(
+          fmt::format("{} came back with protocol {}; install this release on every host, and run this again",
+                      status.value("seen_by", "an origin"), protocol_in(status)));
+    }
+    if (std::chrono::steady_clock::now() - restarted >= refusals_last &&
+        status.value("nodes_of_other_protocols", 0U) > left_out.size()) {
+      throw std::runtime_error(protocol_problem_in(status));
+    }
+  };
+  require_upgrade();
+  const auto was_left_out = [&](const std::string& name) { return std::ranges::count(left_out, name) > 0; };
+  std::erase_if(active, was_left_out);
+  name_list awaited = file.names(process_role::origin);
+  std::erase_if(awaited, was_left_out);
+  std::ranges::copy(active, std::back_inserter(awaited));
+  cluster.await_nodes(awaited, require_upgrade);
   cluster.await_added(active);
   if (left_out.empty()) {
     cluster.await_origin_hosts();

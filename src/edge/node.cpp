@@ -2,6 +2,7 @@
 #include "manifest/targets.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include "admin/status.h"
@@ -225,6 +226,9 @@ class node final : viewer_link {
   [[nodiscard]] std::string problem() const {
     if (status_.missed_a_rotation()) {
       return std::string(admin::retired_keys_problem);
+    }
+    if (const rpc::peer_protocols foreign = peers_.foreign_peers(); !foreign.empty() && !feed_->current()) {
+      return fmt::format("This node lacks the feed: {}.", admin::protocol_problem(edge_.view, foreign));
     }
     if (!feed_->current() || !session_store_->ready() || !status_.required().leased()) {
       return "This node is catching up or has lost the feed. Use another, or wait.";

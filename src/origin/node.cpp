@@ -1,5 +1,6 @@
 #include "origin/node.h"
 
+#include <fmt/format.h>
 #include "admin/origin_status.h"
 #include "admin/routes.h"
 #include "feed/origin/feed_publisher.h"
@@ -52,6 +53,7 @@ class node {
        const cluster::store_change& change_store)
       : secrets_(context.settings.secrets),
         view_(context.view),
+        peers_(context.peers),
         time_(context.time),
         disk_writer_(context.loop, 1, "disk-writer"),
         disk_reader_(context.loop, 1, "disk-reader"),
@@ -140,6 +142,11 @@ class node {
     if (status_.missed_a_rotation()) {
       return std::string(admin::retired_keys_problem);
     }
+    if (const rpc::peer_protocols foreign = peers_.foreign_peers();
+        !foreign.empty() && !status_.hears_most_origins()) {
+      return fmt::format("This origin is refused by the others: {}.",
+                         admin::protocol_problem(view_, foreign));
+    }
     if (std::string wrong_clock = shipper_.clock_problem(); !wrong_clock.empty()) {
       return wrong_clock;
     }
@@ -197,7 +204,7 @@ class node {
                 },
             .round_trip_ms = [this] { return shipper_.origin_round_trip_ms(); },
             .video_problems = [this] { return video_problems(); },
-            .foreign_peers = [&peers = context.peers] { return peers.foreign_peers(); }};
+            .foreign_peers = [this] { return peers_.foreign_peers(); }};
   }
 
   [[nodiscard]] std::vector<std::string> video_problems() const {
@@ -253,6 +260,7 @@ class node {
 
   const cluster::keys& secrets_;
   const cluster::map_view& view_;
+  const rpc::transport& peers_;
   const cluster::cluster_clock& time_;
   io::workers disk_writer_;
   io::workers disk_reader_;

@@ -27,7 +27,11 @@ class Restart : public ::testing::Test {
   void add_origin() {
     const http::http_server& server = servers.emplace_back(
         loop, http::http_server_options{.listen = "127.0.0.1:0"},
-        [this](const http::request& request, const http::response_handle& reply) { answer(request, reply); });
+        [this, name = fmt::format("origin{}", servers.size() + 1)](const http::request& request,
+                                                                   const http::response_handle& reply) {
+          name == unreachable_host&& protocol > 1 && request.path == "/v1/status" ? reply.json(200, "{}")
+                                                                                  : answer(request, reply);
+        });
     file.nodes.push_back({.name = fmt::format("origin{}", servers.size()),
                           .role = process_role::origin,
                           .url = fmt::format("http://127.0.0.1:{}", server.port())});
@@ -114,6 +118,9 @@ class Restart : public ::testing::Test {
 
   /// A restart brings a node back with `installed`.
   name_list upgrade(bool force, int installed = rpc::protocol_number) {
+    for (const std::string& name : edges) {
+      file.nodes.push_back({.name = name, .role = process_role::edge, .url = file.nodes.back().url});
+    }
     name_list left_out;
     std::mutex lock;
     const auto restart_node = [&](const std::string& name) {
@@ -277,6 +284,13 @@ TEST_F(Restart, AnUpgradeGoesOnPastAHostThatItCannotReach) {
   unreachable_host = "a";
   EXPECT_THAT(upgrade(false), ElementsAre("a"));
   EXPECT_THAT(restarted, ::testing::UnorderedElementsAre("origin1", "b"));
+}
+
+TEST_F(Restart, AnUpgradeDoesNotGoByAnOriginThatItCouldNotRestart) {
+  add_origin();
+  add_origin();
+  unreachable_host = "origin1";
+  EXPECT_THAT(upgrade(false), ElementsAre("origin1"));
 }
 
 TEST_F(Restart, AnUpgradeSaysSoIfTheHostsStillHaveTheEarlierRelease) {
