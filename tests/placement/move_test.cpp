@@ -78,6 +78,25 @@ TEST_P(moves, give_a_restarted_machine_of_a_lone_site_its_share_back) {
   EXPECT_LE(day.max_moves(), 2);
 }
 
+TEST_P(moves, that_go_home_while_another_site_is_lost_make_nobody_late_and_move_nobody_else) {
+  match_day day({.sites = 6, .capacity = 300, .seed = GetParam()});
+  day.fill(150);
+  day.kill_site(0);
+  day.run_s(60);
+  day.restart_site(0);
+  day.run_s(5);
+  day.kill_site(3);
+  day.run_s(31);
+  EXPECT_EQ(day.audience.seen.late, 0);
+  EXPECT_EQ(day.served(), 2700);
+  for (const auto& who : day.audience.viewers) {
+    if (who.hurt) {
+      EXPECT_EQ(who.session.nearest_site, 0);
+      EXPECT_EQ(day.sites.site_of(who.at), 0);
+    }
+  }
+}
+
 TEST_P(moves, do_not_drift_home_to_a_site_that_keeps_failing) {
   match_day day({.sites = 6, .capacity = 300, .seed = GetParam()});
   day.fill(150);
