@@ -58,6 +58,10 @@ So "a guess never evicts" is not quite met: an edge that throttles itself until 
 **A panic as soon as most links were over their limits for joins.** That is the normal state of a full network, whose reserve is still free, and it left a lost site's viewers late.
 Nor do sites that are full by `capacity` count, or a site that comes back could not take their excess.
 
+## The price
+
+Viewers now go home while another site is being lost. When a site came back 5 s before another died, 212 and 252 of its 450 viewers were moved within 30 s in two seeds, where none had been. None was late, and nobody else was moved.
+
 ## What still does not decay
 
 - A stock player stays at the fallback that it reached, since it forgets redirects. That is a replica of its shard.

@@ -35,3 +35,29 @@ The kernel counts only the SYNs that a listener drops, so a tight door drops at 
 
 **A second sign of shortage failed.** We also shut the door when segments met a queue of 150 ms, which would have covered networks of three sites, where there is no panic.
 Ten simulated cases of a crowd on a thin link then changed, most by making joiners late. We presume that they had been given a place at an edge whose door then ignored them.
+
+## With the new mesh and ledger
+
+These runs add slow links that are kept, composites in bundles, and an early form of the ledger's fixed peers. Each is one run, on a machine whose spare time all went to compilers.
+The players' checker reports a late segment some seconds after it came, so part of each figure belongs to the 10 s before.
+
+| Case | Segments sent in each 10 s afterwards, % | Late, % | On time again |
+|---|---|---|---|
+| Five edges frozen | 103, 100, 100 | 1.0, 0.6, 0 | In about 10 s |
+| The same with 0.7.0's players | 103, 100, 100 | 0.7, 0.7, 0 | In about 10 s |
+| No packets between nodes for 4 s | 100, 139, 99 | 21, 53, 0 | **In 10 to 20 s** |
+| That, with a budget of 0.08 | 95, 142, 101 | 21, 57, 6 | In about 20 s |
+| That, with 0.45 | 72, 161, 110 | 17, 62, 31 | In 20 to 30 s |
+| Five edges frozen, at 1,600 packets a second, with the audience joining over 36 s | 48, 83, 107 | 3, 32, 27 | **Not in 30 s** |
+
+In the first two, hardly any edge panicked, so the door is not what saved them. Fewer packets between nodes left room for the viewers who moved.
+
+**A cut makes everyone dial.** An edge that is cut off answers 503, and stock players then hang up. All 250 of an edge must come back through a door that passes 50 a second, and then catch up.
+
+**At 1,600 packets the door is not enough.** Calm takes 1,100 of them, and 530 SYNs a second take the rest even when they are ignored. With the audience joining over the usual 16 s, the storm began before any fault, in both runs.
+An edge can end such a storm only by serving the players so that they stay, and its delay was 2 to 3 s where they wait for 0.8.
+
+**We suspected the send window,** which gives way to a queue that SYNs have made. We had it forget what it had learnt whenever dials outweighed the video's packets. In a simulated cut, 81 to 86% of segments were still all that was sent 10 to 16 s later.
+With the window made deaf by tunables, real edges at 1,600 packets stormed as before. So that change was not kept. What else holds those requests is not traced.
+
+**Every limit was 0 after a cut.** An edge that comes back shares the others' limits while their links seem full, and one that does so reports none. Here all had come back at once. An edge that has only lost the feed now keeps its own.

@@ -50,6 +50,11 @@ With 100 ms, or 150, a simulated slow machine gave up overlays that its peers wo
 **The last pair is worse than 0.5.0.** [Later code did better on that seed](load-beside-the-last-release.md). The rule did act, since 99% of the backlog went out plain. From second 18 the servers used 42 s of processor, where they used 52 to 58 s in the three other runs that we looked at.
 So they may have been slowed further, but we have not shown that. The price of the rule is clear in every run: a slow edge's backlog has no overlays, where 0.5.0 kept over a third of them.
 
+## Dropping the first case
+
+Later trials on starved hosts showed that the rule on 250 ms without a processor sent 4,188 plain segments where 15 were needed. We deleted it and played the simulations, in which three cases of `starvation_test.cpp` then failed.
+At a fortieth of a processor, for one, 30,905 segments were on time where 31,875 are required. So it stays until a rule by each composite's own deadline replaces it.
+
 ## Lasting plain with HD
 
 One core with 2,000 viewers of 1080p offered sent plain to the end of a benchmark. By our reading, the first composite's cold fonts had been divided among a few viewers, and that cost was remembered for each of many.
