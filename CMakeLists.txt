@@ -1,9 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Release, Debug, Sanitize, Races or Fuzz")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1" CACHE STRING "")
-# Unlike g++, clang 19 does not define __SANITIZE_ADDRESS__.
 set(CMAKE_CXX_FLAGS_SANITIZE
-    "-O1 -g1 -gz -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS -D__SANITIZE_ADDRESS__"
+    "-O1 -g1 -gz -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS"
     CACHE STRING "")
 set(CMAKE_CXX_FLAGS_RACES "-O1 -g1 -gz -fsanitize=thread" CACHE STRING "")
 set(CMAKE_CXX_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_SANITIZE} -fsanitize=fuzzer-no-link" CACHE STRING "")

@@ -21,8 +21,6 @@ RACES := $(OTHER_BUILDS)/races
 FUZZ := $(OTHER_BUILDS)/fuzz
 LINT := $(OTHER_BUILDS)/lint
 RUN_TESTS := $(RELEASE)/with_sparse_logs scripts/run-tests
-# Clang compiles sanitized code in two thirds of the time that g++ takes.
-CLANG := -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 
 .PHONY: build everything demo test sanitize races fuzz lint format bench bench-hd bench-small bench-pixels package install clean
 .PHONY: configure test-tools sanitize-build races-build fuzz-build bench-build
@@ -45,8 +43,7 @@ sanitize: test-tools sanitize-build
 	scripts/fail-on-reports $(RUN_TESTS) $(SANITIZE)
 
 sanitize-build: configure
-	scripts/install-packages clang
-	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize $(CLANG)
+	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
 	cmake --build $(SANITIZE) --parallel $(JOBS)
 
 races: test-tools races-build
@@ -61,7 +58,7 @@ fuzz: fuzz-build
 
 fuzz-build:
 	scripts/install-packages build clang
-	cmake -S . -B $(FUZZ) -G Ninja -DCMAKE_BUILD_TYPE=Fuzz $(CLANG)
+	cmake -S . -B $(FUZZ) -G Ninja -DCMAKE_BUILD_TYPE=Fuzz -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
 	cmake --build $(FUZZ) --parallel $(JOBS) --target fuzzers
 
 lint: test-tools

@@ -264,9 +264,9 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
 
   /// Charges the loop and the link for a response. Returns when its last byte will have left.
   millis send(simulated_socket& socket, std::size_t bytes, bool media, std::uint32_t viewer = 0) {
-    millis left_ms = 0;
-    send(socket, bytes, media, [&](double at_ms) { left_ms = std::lround(at_ms); }, viewer);
-    return left_ms;
+    const auto left_ms = std::make_shared<millis>();  // a paced socket answers after this has returned
+    send(socket, bytes, media, [left_ms](double at_ms) { *left_ms = std::lround(at_ms); }, viewer);
+    return *left_ms;
   }
   /// The same through a queue that may drop it.
   void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done,

@@ -49,8 +49,7 @@ std::vector<std::string> stepped_clocks::command_for(const ctl::node_record& nod
     words.push_back(fmt::format("TOUCHLINE_TUNABLES=clock_step_hold_ms={}", *hold_ms_));
   }
 #ifdef __SANITIZE_ADDRESS__
-  // The allocator would otherwise read the clock, and libfaketime allocates when it is first asked the time.
-  words.emplace_back("ASAN_OPTIONS=verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1");
+  words.emplace_back("ASAN_OPTIONS=verify_asan_link_order=0");
 #endif
   words.insert(words.end(), node.argv.begin(), node.argv.end());
   return words;
