@@ -20,3 +20,13 @@ These were rejected by reasoning, and not built.
 | Add timeouts of rounds, searches and composites | Each comes only when there is such work, and each would need a weight. Keepalives come at a known rate, whatever else happens. |
 
 A network of three sites cannot tell "one site lost and the other busy" from "everything slow", so it never panics.
+
+## What a panic does
+
+No standby alarm goes off, `hedge=1` is told to stay, and nobody is redirected for a lease. A viewer with no lease gets plain video when its segment is due. An edge that lacks the feed goes on sending keepalives.
+[The ledger slows down](constant-work.md). A player that cannot reach its edge says `hedge=2`, and is served.
+
+Short of a panic, the common gap still counts. An alarm, and the serving of a hedge, wait for 1.7 times that gap. So when every link stalls at once, the threshold grows as fast as the silence, and no alarm comes in the 400 ms before the panic.
+
+The price is a real failure during a panic. In a simulation, every link's delay rose by 700 ms at the moment when one site of five went silent. Before, no viewer lost an overlay. Now 24 segments were plain among 60 viewers, since the lost site's left only at their deadline. None was late.
+Waiting for leases as long as in calm times made that 12, but lets video be late when leases do not come.

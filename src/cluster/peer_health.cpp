@@ -11,12 +11,21 @@ namespace {
 /// A peer's timeout is at least this many times the lateness of this machine's own timers.
 constexpr double timeout_per_lag = 8;
 
-// The messages of the health channel. Part of the wire format.
+constexpr int probes_per_tick = 2;
+constexpr millis period_unit_ms = 10;
+
+// The first byte of each message on the health channel. In a keepalive, a byte for its period follows, and
+// then its cargo.
 constexpr std::string_view keepalive = "k";
 constexpr std::string_view keepalive_overloaded = "o";
 constexpr std::string_view keepalives_end = "e";
 constexpr std::string_view ping = "?";
 constexpr std::string_view pong = "!";
+
+millis alarm_for(millis usual_gap_ms) {
+  return static_cast<millis>(static_cast<double>(std::max(tune::keepalive_every_ms(), usual_gap_ms)) *
+                             tune::alarm_after_gaps());
+}
 
 }  // namespace
 
@@ -51,7 +60,7 @@ bool peer_health::probe(node_id peer) {
   // Keepalives that stop unannounced show silence sooner, until an answer shows that they have only ended.
   const auto run = keepalives_.find(peer);
   return !overdue && (run == keepalives_.end() || run->second.ended ||
-                      clock_.running_ms() - run->second.last_ms < alarm_after_ms(peer));
+                      clock_.running_ms() - run->second.last_ms < overdue_after_ms(peer));
 }
 
 bool peer_health::in_service(node_id peer) const {
@@ -74,11 +83,22 @@ std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
   return found == keepalives_.end() ? std::nullopt : std::optional(found->second.last_ms);
 }
 
-millis peer_health::alarm_after_ms(node_id peer) const {
+millis peer_health::stretch_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
-  const millis usual_ms =
-      std::max(tune::keepalive_every_ms(), found == keepalives_.end() ? 0 : found->second.gaps.usual_ms());
-  return static_cast<millis>(static_cast<double>(usual_ms) * tune::alarm_after_gaps());
+  return found == keepalives_.end() ? 0 : found->second.stretch_ms;
+}
+
+millis peer_health::overdue_after_ms(node_id peer) const {
+  const auto found = keepalives_.find(peer);
+  return stretch_ms(peer) + alarm_for(found == keepalives_.end() ? 0 : found->second.gaps.usual_ms());
+}
+
+millis peer_health::alarm_after_ms(node_id peer) const {
+  return std::max(overdue_after_ms(peer), stretch_ms(peer) + alarm_for(common_gap_now_ms()));
+}
+
+millis peer_health::takeover_after_ms(node_id peer) const {
+  return stretch_ms(peer) + std::max(tune::takeover_after_ms(), alarm_for(common_gap_now_ms()));
 }
 
 bool peer_health::just_cut_off() const {
@@ -89,7 +109,7 @@ bool peer_health::just_cut_off() const {
     if (site == view_.own_site() || run.ended || silent_ms > segment_period_ms / 2) {
       continue;
     }
-    if (silent_ms < alarm_after_ms(peer)) {
+    if (silent_ms < overdue_after_ms(peer)) {
       return false;
     }
     stopped.insert(site);
@@ -102,7 +122,7 @@ millis peer_health::keepalives_unbroken_ms(node_id peer) const {
   const millis running_ms = clock_.running_ms();
   const bool unbroken = found != keepalives_.end() && in_service(peer) &&
                         !found->second.overloaded_since_ms &&
-                        running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
+                        running_ms - found->second.last_ms <= tune::max_peer_timeout_ms() + stretch_ms(peer);
   return unbroken ? running_ms - found->second.first_ms : 0;
 }
 
@@ -119,26 +139,43 @@ millis peer_health::timeout_ms() const {
 
 /// A peer that has been silent for over a period is gone, and says nothing of the network's speed.
 millis peer_health::common_gap_now_ms() const {
-  std::vector<peer_gap> heard;
-  for (const auto& [peer, run] : keepalives_) {
-    if (const millis silent_ms = clock_.running_ms() - run.last_ms;
-        !run.ended && silent_ms <= segment_period_ms) {
-      heard.push_back({std::max(silent_ms, run.gaps.recent_ms()), view_.node(peer).site()});
+  const millis running_ms = clock_.running_ms();
+  if (common_gap_.first != running_ms) {
+    std::vector<peer_gap> heard;
+    for (const auto& [peer, run] : keepalives_) {
+      if (const millis silent_ms = running_ms - run.last_ms; !run.ended && silent_ms <= segment_period_ms) {
+        heard.push_back(
+            {std::max(silent_ms - run.stretch_ms, run.gaps.recent_ms()), view_.node(peer).site()});
+      }
     }
+    common_gap_ = {running_ms, common_gap_ms(std::move(heard), view_.map().sites_size())};
   }
-  return common_gap_ms(std::move(heard), view_.map().sites_size());
+  return common_gap_.second;
 }
 
 void peer_health::tick() {
   const millis now_ms = clock_.now_ms();
-  const millis period_ms = tune::keepalive_every_ms();
+  const millis period_ms = std::max(tune::keepalive_every_ms(), std::ssize(fallbacks_) * message_spacing_ms);
   const millis lag_ms = std::min(now_ms - due_ms_, tune::peer_timeout_ms());
   const double fading = 1 - (static_cast<double>(period_ms) / static_cast<double>(tune::estimate_life_ms()));
   own_lag_ms_ = std::max(own_lag_ms_ * fading, static_cast<double>(lag_ms));
   due_ms_ = now_ms + clock_.next_tick_in_ms(period_ms);
   ticker_.once(due_ms_ - now_ms, [this] { tick(); });
   panic_.observe(common_gap_now_ms(), now_ms);
+  if (cargo_ != nullptr) {
+    cargo_->note_panic(panicking());
+  }
+  send_keepalives(period_ms);
+  probe_suspects();
+  // A peer that comes back with no viewers sends no keepalives, and only an answer shows that it is there.
+  for (const auto& [peer, run] : keepalives_) {
+    if (!run.ended && clock_.running_ms() - run.last_ms > segment_period_ms && in_service(peer)) {
+      probe(peer);
+    }
+  }
+}
 
+void peer_health::send_keepalives(millis period_ms) {
   std::vector<node_id> to_tell;
   std::ranges::copy_if(fallbacks_, std::back_inserter(to_tell),
                        [this](node_id each) { return in_service(each); });
@@ -147,51 +184,67 @@ void peer_health::tick() {
       peers_.send(before, rpc::channel::health, keepalives_end);
     }
   }
+  std::string head(overloaded_() ? keepalive_overloaded : keepalive);
+  head += static_cast<char>(std::min<millis>(period_ms / period_unit_ms, UINT8_MAX));
   for (const node_id fallback : told_) {
     if (!peers_.congested(fallback, rpc::channel::health)) {
-      peers_.send(fallback, rpc::channel::health, overloaded_() ? keepalive_overloaded : keepalive);
+      peers_.send_parts(fallback, rpc::channel::health,
+                        {head, cargo_ != nullptr ? cargo_->load(fallback, period_ms) : ""});
     }
   }
-  // A peer that comes back with no viewers sends no keepalives, and only an answer shows that it is there.
-  for (const auto& [peer, run] : keepalives_) {
-    if (!run.ended && clock_.running_ms() - run.last_ms > segment_period_ms && in_service(peer)) {
-      probe(peer);
-    }
-  }
+}
+
+/// Those that have waited longest go first. One that the map calls dead is probed again once it is back.
+void peer_health::probe_suspects() {
   std::erase_if(suspects_, [this](const auto& each) { return view_.node(each.first).state() == removed; });
-  for (auto& [peer, known] : suspects_) {
-    if (now_ms - known.probed_ms >= tune::probe_every_ms()) {
-      known.probed_ms = now_ms;
-      peers_.send(peer, rpc::channel::health, ping);
+  const millis now_ms = clock_.now_ms();
+  const auto last_probed_ms = [&](const auto& each) {
+    return view_.node(each.first).state() == dead ? now_ms : each.second.probed_ms;
+  };
+  for (int left = probes_per_tick; left > 0 && !suspects_.empty(); --left) {
+    const auto next = std::ranges::min_element(suspects_, {}, last_probed_ms);
+    if (now_ms - last_probed_ms(*next) >= tune::probe_every_ms()) {
+      next->second.probed_ms = now_ms;
+      peers_.send(next->first, rpc::channel::health, ping);
     }
   }
 }
 
 void peer_health::receive(node_id from, std::string_view message) {
-  if (!view_.knows(from)) {
-    return;
+  const std::string_view kind = message.substr(0, 1);
+  const bool is_known = view_.knows(from);
+  if (is_known) {
+    heard(from);
   }
-  heard(from);
-  if (message == ping) {
-    peers_.send(from, rpc::channel::health, pong);
-  } else if (const auto known = keepalives_.find(from);
-             known != keepalives_.end() &&
-             (message == keepalives_end ||
-              (message == pong && clock_.running_ms() - known->second.last_ms >= alarm_after_ms(from)))) {
-    known->second.ended = true;
-  } else if (message == keepalive || message == keepalive_overloaded) {
-    const millis running_ms = clock_.running_ms();
-    const millis first_ms = running_ms - keepalives_unbroken_ms(from);
-    keepalive_run& run = keepalives_[from];
-    const auto overloaded_since_ms = run.overloaded_since_ms.value_or(running_ms);
-    run.gaps.add(running_ms - std::exchange(run.last_ms, running_ms), running_ms);
-    run.first_ms = first_ms;
-    run.ended = false;
-    run.overloaded_since_ms =
-        message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt;
-    if (on_keepalive_) {
-      on_keepalive_(from);
+  if ((kind == keepalive || kind == keepalive_overloaded) && message.size() >= 2) {
+    if (is_known) {
+      take_keepalive(from, kind == keepalive_overloaded,
+                     static_cast<std::uint8_t>(message[1]) * period_unit_ms);
     }
+    if (const std::string_view cargo = message.substr(2); cargo_ != nullptr && !cargo.empty()) {
+      cargo_->unload(from, cargo);
+    }
+  } else if (kind == ping && is_known) {
+    peers_.send(from, rpc::channel::health, pong);
+  } else if (const auto known = keepalives_.find(from); known != keepalives_.end()) {
+    known->second.ended |=
+        kind == keepalives_end ||
+        (kind == pong && clock_.running_ms() - known->second.last_ms >= overdue_after_ms(from));
+  }
+}
+
+void peer_health::take_keepalive(node_id from, bool overloaded, millis period_ms) {
+  const millis running_ms = clock_.running_ms();
+  const millis first_ms = running_ms - keepalives_unbroken_ms(from);
+  keepalive_run& run = keepalives_[from];
+  run.gaps.add(running_ms - std::exchange(run.last_ms, running_ms) - run.stretch_ms, running_ms);
+  run.stretch_ms = std::max<millis>(period_ms - tune::keepalive_every_ms(), 0);
+  run.first_ms = first_ms;
+  run.ended = false;
+  run.overloaded_since_ms =
+      overloaded ? std::optional(run.overloaded_since_ms.value_or(running_ms)) : std::nullopt;
+  if (on_keepalive_) {
+    on_keepalive_(from);
   }
 }
 

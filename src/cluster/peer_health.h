@@ -1,8 +1,9 @@
 // This machine's one opinion of which other machines are alive, for compositing, placement and failover.
 //
 // A peer whose answer is overdue is a suspect until it is heard again, and is probed until then. A machine
-// also sends keepalives to its viewers' fallbacks, so that they can tell a slow machine from a dead one.
-// Silence is measured on the clock that leaves out stalls: it means nothing if this machine was not running.
+// also sends keepalives to the fallbacks of its own shards, so that they can tell a slow machine from a dead
+// one. With many fallbacks each gets them less often, and is told how often. Silence is measured on the clock
+// that leaves out stalls: it means nothing if this machine was not running.
 #pragma once
 
 #include <functional>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "cluster/gossip.h"
+#include "cluster/keepalive_cargo.h"
 #include "cluster/keepalive_gaps.h"
 #include "cluster/map_view.h"
 #include "cluster/panic.h"
@@ -41,8 +43,10 @@ class peer_health {
   [[nodiscard]] std::optional<millis> suspected_ms(node_id peer) const;
   /// When its last keepalive came, on the clock that leaves out stalls. Nothing if none ever has.
   [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
-  /// A gap between its keepalives that is clearly longer than those which recur.
+  /// A gap between its keepalives that is clearly longer than those which recur, and than other peers' now.
   [[nodiscard]] millis alarm_after_ms(node_id peer) const;
+  /// A gap after which its viewers' hedges are served.
+  [[nodiscard]] millis takeover_after_ms(node_id peer) const;
   /// Keepalives were coming from several other sites, and all have just stopped unannounced. So it is this
   /// site that has been cut off, which the feed takes longer to show.
   [[nodiscard]] bool just_cut_off() const;
@@ -53,6 +57,8 @@ class peer_health {
   [[nodiscard]] millis timeout_ms() const;
 
   void send_keepalives_to(std::vector<node_id> fallbacks) { fallbacks_ = std::move(fallbacks); }
+  /// It must outlive this.
+  void carry(keepalive_cargo* cargo) { cargo_ = cargo; }
   /// Keepalives say whether their sender is overloaded.
   void report_overload(std::function<bool()> overloaded) { overloaded_ = std::move(overloaded); }
   /// It has said so for a whole period. By then this machine knows whether it is any better off.
@@ -61,7 +67,13 @@ class peer_health {
 
  private:
   void tick();
+  void send_keepalives(millis period_ms);
+  void probe_suspects();
   [[nodiscard]] millis common_gap_now_ms() const;
+  /// As `alarm_after_ms`, by its own gaps alone.
+  [[nodiscard]] millis overdue_after_ms(node_id peer) const;
+  [[nodiscard]] millis stretch_ms(node_id peer) const;
+  void take_keepalive(node_id from, bool overloaded, millis period_ms);
   void receive(node_id from, std::string_view message);
 
   util::scheduler& clock_;
@@ -78,14 +90,17 @@ class peer_health {
     millis first_ms = 0;
     millis last_ms = 0;
     std::optional<millis> overloaded_since_ms;
-    keepalive_gaps gaps;
-    bool ended = false;  // on purpose
+    millis stretch_ms = 0;  // by which its period exceeds `keepalive_every_ms`
+    keepalive_gaps gaps;    // less that
+    bool ended = false;     // on purpose
   };
   std::map<node_id, keepalive_run> keepalives_;  // ordered, so that a seed replays the probes
   std::vector<node_id> fallbacks_;
   std::vector<node_id> told_;  // those of them that were in service at the last tick
   std::function<void(node_id)> on_keepalive_;
   std::function<bool()> overloaded_ = [] { return false; };
+  keepalive_cargo* cargo_ = nullptr;
+  mutable std::pair<millis, millis> common_gap_{-1, 0};  // when it was last worked out, and what it was
   panic_state panic_;
   util::timer ticker_;
   millis due_ms_;          // of the next tick

@@ -30,12 +30,12 @@ class edge_sessions_impl final : public edge_sessions {
       : context_(context),
         disk_(std::move(disk)),
         shards_(context.view),
-        channel_(context.clock, context.peers, shards_, context.random),
+        channel_(context, shards_, [&gossip](node_id peer) { return gossip.alive(peer); }),
         quorum_(context.clock, channel_, shards_),
         relay_(context.clock, channel_, shards_, context.view),
         deliveries_(context.clock, quorum_, context.random),
-        leases_(context.clock, context.view.self(), quorum_, relay_, deliveries_, context.counts_deliveries,
-                context.segment_ms),
+        leases_(context.clock, context.view.self(), quorum_, relay_, early_rounds_, deliveries_,
+                context.counts_deliveries, context.segment_ms),
         delegated_(context.clock, channel_, shards_, context.view, gossip),
         client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
@@ -58,7 +58,6 @@ class edge_sessions_impl final : public edge_sessions {
     timer_.every(upkeep_ms, [this] {
       replicas_.tick();
       reporter_.tick();
-      channel_.flush();  // so that repair requests share a write with this turn's keepalives
     });
   }
 
@@ -73,6 +72,8 @@ class edge_sessions_impl final : public edge_sessions {
   }
 
   [[nodiscard]] bool disk_failing() const override { return replicas_.disk_failing(); }
+
+  cluster::keepalive_cargo* cargo() override { return &channel_; }
 
   lease_id attach(const session_claims& session, bool just_joined) override {
     return leases_.attach(session, just_joined);
@@ -189,6 +190,7 @@ class edge_sessions_impl final : public edge_sessions {
   rpc_channel channel_;
   quorum_client quorum_;
   origin_relay relay_;
+  round_budget early_rounds_{context_.clock, channel_, shards_};
   delivery_writer deliveries_;
   lease_table leases_;
   delegated_calls delegated_;

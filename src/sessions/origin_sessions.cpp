@@ -40,7 +40,7 @@ class origin_sessions_impl final : public origin_sessions {
       : context_(context),
         broadcaster_(broadcaster),
         shards_(context.view),
-        channel_(context.clock, context.peers, shards_, context.random),
+        channel_(context, shards_),
         quorum_(context.clock, channel_, shards_),
         aggregator_([this](const cluster::loss& loss) { on_loss(loss); }),
         accounts_(context, quorum_, aggregator_.totals(), revocations_),

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
+#include "cluster/peer_set.h"
 #include "cluster/saved_revocations.h"
 #include "model/types.h"
 #include "rpc/transport.h"
@@ -26,6 +27,8 @@ struct session_context {
   std::function<bool(match_id)> counts_deliveries = [](match_id) { return false; };
   /// How long the match's segments are at present. It is never 0. Edges only.
   std::function<millis(match_id)> segment_ms = [](match_id) { return segment_period_ms; };
+  /// A network of up to this many nodes has no gateways.
+  std::size_t all_peers_up_to = cluster::peer_set::small_network;
 };
 
 struct storage_limits {

@@ -29,6 +29,7 @@ class keepalive_network {
   }
 
   [[nodiscard]] bool panicking() const { return edges_.front().panicking(); }
+  [[nodiscard]] millis alarm_after_ms(node_id peer) const { return edges_.front().alarm_after_ms(peer); }
   bool panics_within(millis span_ms) {
     return world.run_until([this] { return panicking(); }, span_ms) <= span_ms;
   }
@@ -102,6 +103,19 @@ TEST(panic, is_not_caused_by_a_few_slow_machines_in_many_sites) {
     net.freeze(site * 3, 1000);
   }
   EXPECT_FALSE(net.panics_within(10'000));
+}
+
+TEST(panic, a_gap_that_many_peers_have_just_had_raises_no_alarm_in_another) {
+  keepalive_network net(9, 1);
+  const millis calm_ms = net.alarm_after_ms(8);
+  for (const node_id peer : {1, 2, 3, 4}) {
+    EXPECT_EQ(net.alarm_after_ms(8), calm_ms);
+    net.world.run_until([&] { return net.world.now_ms() % 200 == 110; }, 200);  // just after its keepalive
+    net.freeze(peer, 350);
+    net.world.run_for(400);
+  }
+  EXPECT_GT(net.alarm_after_ms(8), calm_ms + 200);
+  EXPECT_FALSE(net.panicking());
 }
 
 TEST(panic, is_not_caused_by_a_stall_of_the_edge_itself) {

@@ -89,6 +89,23 @@ struct screens : ::testing::TestWithParam<std::uint64_t> {
       }
     };
   }
+  /// Each seek empties its buffer, which it fills at once and then keeps full. The seeks are drawn apart from
+  /// the network's delays, so that they stay the same when nodes send other messages.
+  void seek_about(std::uint64_t seed, std::int64_t buffer) {
+    fake_world dice(seed);
+    std::int64_t position = crowd.servers.published() - 54;
+    for (int seek = 0; seek < 40; ++seek) {
+      position = std::clamp<std::int64_t>(position + dice.between(-8, 8), crowd.servers.published() - 90,
+                                          crowd.servers.published() - buffer);
+      const std::int64_t played = dice.between(0, 4);
+      for (std::int64_t ahead = 0; ahead < buffer + played; ++ahead) {
+        world.run_for(ahead < buffer ? 200 : segment_period_ms);
+        ask(1, static_cast<segment_number>(position + ahead));
+      }
+      position += played;
+      world.run_for(500);
+    }
+  }
   [[nodiscard]] bool was_refused() const {
     return std::ranges::count(replies, 429, &recorded_reply::status) > 0;
   }
@@ -290,23 +307,21 @@ TEST_P(screens, one_may_keep_skipping_forward_with_a_long_buffer) {
   EXPECT_FALSE(was_refused());
 }
 
-/// Each seek empties its buffer, which it fills at once and then keeps full.
 TEST_P(screens, one_may_seek_anywhere_at_any_time) {
   crowd.run_s(200);
-  const std::int64_t buffer = 3 * static_cast<std::int64_t>(GetParam());
-  std::int64_t position = 50;
-  for (int seek = 0; seek < 40; ++seek) {
-    position = std::clamp<std::int64_t>(position + world.between(-8, 8), crowd.servers.published() - 90,
-                                        crowd.servers.published() - buffer);
-    const std::int64_t played = world.between(0, 4);
-    for (std::int64_t ahead = 0; ahead < buffer + played; ++ahead) {
-      world.run_for(ahead < buffer ? 200 : segment_period_ms);
-      ask(1, static_cast<segment_number>(position + ahead));
-    }
-    position += played;
-    world.run_for(500);
-  }
+  seek_about(GetParam(), 3 * static_cast<std::int64_t>(GetParam()));
   EXPECT_FALSE(was_refused());
+}
+
+struct one_screen : screens {};
+INSTANTIATE_TEST_SUITE_P(seeds, one_screen, ::testing::Values(1));
+
+TEST_P(one_screen, known_issue_is_now_and_then_held_if_it_keeps_seeking_with_a_long_buffer) {
+  crowd.run_s(200);
+  for (std::uint64_t seed = 100; seed < 140 && !was_refused(); ++seed) {
+    seek_about(seed, 18);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_refused()), "");
 }
 
 TEST_P(screens, screens_that_play_far_apart_are_held) {

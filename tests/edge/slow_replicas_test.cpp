@@ -33,12 +33,38 @@ TEST_P(slow_replicas, do_not_cost_a_viewer_who_fails_over_its_preferences) {
 
 TEST_P(slow_replicas, that_take_over_a_second_cost_neither_time_nor_the_preferences) {
   answer_in(1400);
+  EXPECT_EQ(crowd.run_s(10).late, 0);  // the panic that so sudden a change causes has then passed
   crowd.servers.silence(0);
   const auto seen = crowd.run_s(20);
   EXPECT_EQ(seen.without_preferences, 0);
   EXPECT_GE(seen.segments, 8 * audience) << seen;
   EXPECT_LT(seen.longest_ms, 2 * segment_period_ms);
   EXPECT_EQ(seen.late, 0);
+}
+
+/// Every link stalls as the site goes silent, so no alarm is believed, and its viewers leave at their
+/// deadline.
+TEST_P(slow_replicas, that_turn_slow_just_as_a_site_is_lost_cost_overlays_for_a_moment_and_no_time) {
+  answer_in(1400);
+  crowd.servers.silence(0);
+  const auto seen = crowd.run_s(20);
+  EXPECT_LE(seen.without_preferences, audience);
+  EXPECT_GE(seen.segments, 8 * audience) << seen;
+  EXPECT_LT(seen.longest_ms, 2 * segment_period_ms);
+  EXPECT_EQ(seen.late, 0);
+  EXPECT_EQ(crowd.run_s(10).without_preferences, 0);
+}
+
+TEST_P(slow_replicas, in_a_network_that_is_slow_everywhere_make_nobody_move) {
+  const prometheus::Counter& alarms = util::counter("touchline_standby_alarms_total", "");
+  const prometheus::Counter& redirects = edge::redirect_counter("no_lease");
+  world.network.jitter_ms = 2500;
+  crowd.run_s(2);
+  const double before = alarms.Value() + redirects.Value();
+  const auto seen = crowd.run_s(30);
+  EXPECT_EQ(alarms.Value() + redirects.Value(), before);
+  EXPECT_GT(seen.without_preferences, 0) << seen;
+  EXPECT_EQ(seen.moves + seen.late + seen.behind, 0) << seen;
 }
 
 TEST_P(slow_replicas, that_never_answer_cost_the_preferences_and_not_the_video) {

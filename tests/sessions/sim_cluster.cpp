@@ -1,5 +1,6 @@
 #include "sessions/sim_cluster.h"
 
+#include "cluster/peer_set.h"
 #include "sessions/test_map.h"
 
 namespace touchline::testing {
@@ -58,6 +59,7 @@ void sim_cluster::kill(node_id id) {
   machine& dead = machines_[id];
   ++dead.life;
   dead.hear = nullptr;
+  dead.health.reset();
   dead.edge.reset();
   dead.origin.reset();
   dead.view.reset();
@@ -78,9 +80,17 @@ void sim_cluster::start(node_id id, bool stale_map) {
                                     *born.time, world.random(), [this](match_id) { return receipts_closed; }};
   context.counts_deliveries = [this](match_id) { return counts_deliveries; };
   context.segment_ms = [this](match_id) { return segment_ms; };
+  context.all_peers_up_to = options_.gateways ? 0 : context.all_peers_up_to;
   if (born.view->node(id).role() == cluster::edge) {
     born.edge = sessions::make_edge_sessions(
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
+    if (options_.keepalives) {
+      born.health = std::make_unique<cluster::peer_health>(world[id], world[id], *born.view, born);
+      born.health->carry(born.edge->cargo());
+      const auto choose = [&born] { born.health->send_keepalives_to(cluster::fallbacks_of(*born.view)); };
+      born.view->watch(choose);
+      choose();
+    }
   } else {
     born.origin = sessions::make_origin_sessions(context, born);
     if (origins_have_matches) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/peer_health.h"
 #include "sessions/edge_sessions.h"
 #include "sessions/fake_disk.h"
 #include "sessions/origin_sessions.h"
@@ -21,6 +22,10 @@ struct sim_options {
   std::uint32_t machines = 1;
   /// One shard a machine, which keeps a run short, and not the planner's several.
   bool few_shards = true;
+  /// Edges send keepalives, on which their rounds ride.
+  bool keepalives = false;
+  /// Even a small network reaches through gateways the edges that share no shard.
+  bool gateways = false;
   millis dead_after_ms = 20'000;
   millis max_map_delay_ms = 400;
   sessions::storage_limits limits;
@@ -49,6 +54,7 @@ class sim_cluster {
     std::unique_ptr<cluster::cluster_clock> time;
     std::unique_ptr<sessions::edge_sessions> edge;
     std::unique_ptr<sessions::origin_sessions> origin;
+    std::unique_ptr<cluster::peer_health> health;
     cluster::gossip_handler hear;
     std::uint64_t life = 0;
     millis heard_ms = 0;

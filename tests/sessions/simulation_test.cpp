@@ -27,6 +27,8 @@ sim_options options_for(std::uint64_t seed, bool bounded) {
   const auto [sites, machines] = shapes[random() % shapes.size()];
   return {.sites = sites,
           .machines = machines,
+          .keepalives = seed % 2 == 0,
+          .gateways = !bounded,
           .dead_after_ms = static_cast<millis>(1000 + random() % 5000),
           .max_map_delay_ms = bounded ? 400 : 3000,
           .limits = {.log_bytes = 200 + random() % 5000, .close_after_ms = bounded ? 600'000 : 500}};

@@ -1,7 +1,6 @@
 #include "edge/delivery/delivery_core.h"
 
-#include <set>
-
+#include "cluster/peer_set.h"
 #include "placement/failover_policy.h"
 
 namespace touchline::edge {
@@ -32,6 +31,7 @@ delivery_core::delivery_core(const delivery_context& context)
                 context.link, load_, stats_),
       keepalive_targets_timer_(context.clock) {
   load_.keep_time_for_reconnecting(context.placement.capacity == 0);
+  health_.carry(context.sessions.cargo());
   health_.report_overload([this] { return load_.short_of_processor(); });
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
@@ -47,14 +47,11 @@ delivery_core::delivery_core(const delivery_context& context)
   keepalive_targets_timer_.every(segment_period_ms / 4, [this] { choose_keepalive_targets(); });
 }
 
-/// A machine that has lost the feed sends none, so that its viewers' hedges are served.
+/// A machine that has lost the feed sends none, so that its viewers' hedges are served. In a panic the others
+/// are likely to have lost it too.
 void delivery_core::choose_keepalive_targets() {
-  std::set<node_id> fallbacks;
-  for (const auto& [shard, viewers] : viewers_.by_shard()) {
-    const std::vector<node_id> route = placement::route_of(edge_.view, {.shard = shard}, edge_.view.self());
-    fallbacks.insert(route.begin() + 1, serving() ? route.end() : route.begin() + 1);
-  }
-  health_.send_keepalives_to({fallbacks.begin(), fallbacks.end()});
+  const bool vouches = viewers_.count() > 0 && (serving() || health_.panicking());
+  health_.send_keepalives_to(vouches ? cluster::fallbacks_of(edge_.view) : std::vector<node_id>());
 }
 
 std::uint32_t delivery_core::guests() const {
@@ -65,7 +62,8 @@ std::uint32_t delivery_core::guests() const {
       continue;
     }
     const auto heard_ms = health_.last_keepalive_ms(shard->home());
-    const bool silent = heard_ms && clock_.running_ms() - *heard_ms > tune::takeover_after_ms();
+    const bool silent =
+        heard_ms && clock_.running_ms() - *heard_ms > health_.takeover_after_ms(shard->home());
     count += silent || !health_.in_service(shard->home()) ? viewers : 0;
   }
   return count;

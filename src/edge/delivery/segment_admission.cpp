@@ -62,8 +62,12 @@ bool segment_admission::hold_hedge(const session_request& request,
     return false;
   }
   const node_id machine = previous_machine(request);
+  if (claim == "1" && edge_.health.panicking() && edge_.health.in_service(machine)) {
+    tell_to_stay(request.reply, no_better);
+    return true;
+  }
   const auto last_keepalive_ms = edge_.health.last_keepalive_ms(machine);
-  const millis left_ms = tune::takeover_after_ms() + load_.extra_silence_ms() -
+  const millis left_ms = edge_.health.takeover_after_ms(machine) + load_.extra_silence_ms() -
                          (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
   const bool better_here = edge_.health.overloaded(machine) && edge_.placement.has_time_in_hand();
   if (!last_keepalive_ms || left_ms <= 0 || !edge_.health.in_service(machine) || better_here) {
@@ -78,17 +82,19 @@ bool segment_admission::hold_hedge(const session_request& request,
                [this, heard_again, no_better, retry = std::move(retry),
                 query = std::string(request.http.query), reply = request.reply, session = request.session,
                 &match = request.match, track = request.track, country = request.country] {
-                 if (heard_again()) {
-                   stayed_.Increment();
-                   const std::string wait =
-                       no_better ? fmt::format("Touchline-Wait: {}\r\n", segment_period_ms) : "";
-                   reply.respond({.status = 204,
-                                  .headers = fmt::format("{}Touchline-Stay: 1\r\n{}", http::no_store, wait)});
+                 if (heard_again() || edge_.health.panicking()) {
+                   tell_to_stay(reply, no_better);
                  } else if (reply.open()) {
                    retry({{.query = query}, reply, session, match, track, country});
                  }
                });
   return true;
+}
+
+void segment_admission::tell_to_stay(const http::response_handle& reply, bool no_better) {
+  stayed_.Increment();
+  const std::string wait = no_better ? fmt::format("Touchline-Wait: {}\r\n", segment_period_ms) : "";
+  reply.respond({.status = 204, .headers = fmt::format("{}Touchline-Stay: 1\r\n{}", http::no_store, wait)});
 }
 
 viewer_slot* segment_admission::admit(const session_request& request, segment_number number,

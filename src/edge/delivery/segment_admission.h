@@ -5,7 +5,8 @@
 // first request open. While the fallback still gets keepalives from that machine it answers "stay", which
 // costs no slot, lease or composite. The exception is a machine that says it is slow, when this one is on
 // time. `hedge=2` means that the player cannot reach that machine. It is served, unless this machine has more
-// viewers than fit already: nobody moves to a machine that is no better.
+// viewers than fit already: nobody moves to a machine that is no better. In a panic, silence is not believed,
+// and every `hedge=1` is told to stay.
 #pragma once
 
 #include "edge/delivery/seating.h"
@@ -33,6 +34,7 @@ class segment_admission {
  private:
   /// Where the player says that it was waiting, or else the session's first machine.
   [[nodiscard]] node_id previous_machine(const session_request& request) const;
+  void tell_to_stay(const http::response_handle& reply, bool no_better);
 
   edge_context edge_;
   const load_controller& load_;

@@ -125,9 +125,10 @@ void segment_handler::on_lease_timeout(id which) {
   // silence counts.
   const millis age_ms = request.age_ms(edge_.clock.now_ms());
   const bool is_due = age_ms >= lease_deadline_ms() && age_ms < 2 * segment_period_ms;
-  const bool outage = edge_.sessions.replicas_silent(request.viewer->lease) ||
-                      (is_due && most_replicas_are_quiet(edge_, session.session.shard)) ||
-                      edge_.clock.now_ms() - request.viewer->lease_wanted_ms >= promised_ms;
+  const bool outage =
+      edge_.sessions.replicas_silent(request.viewer->lease) ||
+      (is_due && (edge_.health.panicking() || most_replicas_are_quiet(edge_, session.session.shard))) ||
+      edge_.clock.now_ms() - request.viewer->lease_wanted_ms >= promised_ms;
   // In an outage, a viewer at the live edge now needs video more than another try. Much later it is behind
   // anyway.
   const bool no_time =
@@ -149,7 +150,8 @@ void segment_handler::on_lease_timeout(id which) {
 
 bool segment_handler::try_other_replica(const segment_request& request, prometheus::Counter& why) {
   const session_claims session = request.viewer->place.session;
-  const bool may_redirect = request.hops < max_hops && !request.viewer->by_shared_url;
+  const bool may_redirect =
+      request.hops < max_hops && !request.viewer->by_shared_url && !edge_.health.panicking();
   // A replica that does not answer may be frozen, and would hold the viewer's request with no video. It is
   // only cut off from this machine if the origins have had time to call it dead, and have not.
   const auto may_be_frozen = [this](node_id replica) {

@@ -77,10 +77,10 @@ void standby_handler::review() {
 }
 
 millis standby_handler::time_to_alarm_ms(node_id machine, const watch& watching) const {
-  // A machine sends keepalives only to its viewers' fallbacks, so their absence means nothing unless they
+  // A machine sends keepalives only to its own shards' fallbacks, so their absence means nothing unless they
   // came.
   const std::optional<millis> heard_ms = edge_.health.last_keepalive_ms(machine);
-  if (!heard_ms || *heard_ms < watching.since_ms - segment_period_ms) {
+  if (edge_.health.panicking() || !heard_ms || *heard_ms < watching.since_ms - segment_period_ms) {
     return tune::keepalive_every_ms();
   }
   return *heard_ms + edge_.health.alarm_after_ms(machine) + load_.extra_silence_ms() -

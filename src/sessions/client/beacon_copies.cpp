@@ -73,7 +73,7 @@ void beacon_copies::send_within_budget() {
   for (; !to_store_.empty() && has_room(); to_store_.pop_front()) {
     const storing& next = to_store_.front();
     for (const node_id replica : replicas_of(next.request)) {
-      if (!channel_.peers().congested(replica, rpc::channel::sessions_bulk)) {
+      if (!channel_.peers().congested(channel_.first_hop(replica), rpc::channel::sessions_bulk)) {
         spend(replica == self_ ? 0 : next.request.beacons().contents().size());
         channel_.send_bulk(replica, next.request);
       }

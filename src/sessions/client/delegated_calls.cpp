@@ -59,6 +59,7 @@ void delegated_calls::call(shard_id shard, wire::batch batch, call_handlers hand
   call->began_ms = clock_.now_ms();
   call->request.set_id(call->reply_to->id());
   call->request.set_shard(shard);
+  call->request.set_pace(handlers.pace);
   wire::delegation& wanted = *call->request.mutable_delegated();
   *wanted.mutable_merge() = std::move(batch);
   wanted.set_read(handlers.on_read != nullptr);
@@ -174,7 +175,8 @@ void delegated_calls::coordinate(node_id from, const wire::request& request) {
        .on_read = step(call, wanted.read(), &wire::delegated_result::set_read),
        .on_stored = step(call, wanted.stored(), &wire::delegated_result::set_stored),
        .on_all_answered = step(call, wanted.all_answered(), &wire::delegated_result::set_all_answered),
-       .on_conflict = [](const wire::conflict&) {}});
+       .on_conflict = [](const wire::conflict&) {},
+       .pace = request.pace()});
 }
 
 }  // namespace touchline::sessions

@@ -5,11 +5,12 @@
 namespace touchline::sessions {
 
 flush_quorum::flush_quorum(const util::scheduler& clock, rpc_channel& channel, shard_id shard,
-                           cluster::shard_entry entry, std::function<void()> on_roll_call)
+                           cluster::shard_entry entry, wire::pace pace, std::function<void()> on_roll_call)
     : clock_(clock),
       channel_(channel),
       shard_(shard),
       entry_(std::move(entry)),
+      pace_(pace),
       on_roll_call_(std::move(on_roll_call)),
       started_ms_(clock.now_ms()) {}
 
@@ -46,6 +47,7 @@ void flush_quorum::call_roll(const node_set& flushed) {
   request.set_id(roll_call_->id());
   request.set_shard(shard_);
   *request.mutable_entry() = entry_;
+  request.set_pace(pace_);
   request.set_roll_call(true);
   for (const node_id replica : flushed) {
     channel_.send(replica, request);

@@ -19,7 +19,7 @@ class flush_quorum {
   /// Make it as the requests are sent. `on_roll_call` runs if that confirms the write, perhaps more than
   /// once.
   flush_quorum(const util::scheduler& clock, rpc_channel& channel, shard_id shard, cluster::shard_entry entry,
-               std::function<void()> on_roll_call);
+               wire::pace pace, std::function<void()> on_roll_call);
 
   /// Call it for each reply that says what a replica holds or has flushed.
   void heard(node_id from, const wire::reply& reply);
@@ -33,6 +33,7 @@ class flush_quorum {
   rpc_channel& channel_;
   shard_id shard_;
   cluster::shard_entry entry_;
+  wire::pace pace_;
   std::function<void()> on_roll_call_;
   millis started_ms_;
   std::map<node_id, std::uint64_t> incarnations_;  // as first heard

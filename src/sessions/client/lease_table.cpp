@@ -18,17 +18,19 @@ constexpr std::size_t max_draws = 64;
 }  // namespace
 
 lease_table::lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
-                         delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
+                         round_budget& early_rounds, delivery_writer& deliveries,
+                         std::function<bool(match_id)> counts_deliveries,
                          std::function<millis(match_id)> segment_ms)
     : clock_(clock),
       self_(self),
       quorum_(quorum),
       relay_(relay),
+      early_rounds_(early_rounds),
       deliveries_(deliveries),
       counts_deliveries_(std::move(counts_deliveries)),
       segment_ms_(std::move(segment_ms)),
       tick_timer_(clock),
-      urgent_timer_(clock),
+      wave_timer_(clock),
       wake_timer_(clock) {}
 
 lease_id lease_table::attach(const session_claims& session, bool just_joined) {
@@ -41,6 +43,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
                                            .match = session.match,
                                            .schedule = &match.schedule,
                                            .renewed_ms = now_ms,
+                                           .renewal_sent_ms = now_ms,
                                            .counts_deliveries = counts_deliveries_(session.match)});
   }
   if (free_.empty()) {
@@ -74,6 +77,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   }
   if (!tick_timer_.pending()) {
     tick_timer_.every(tick_ms, [this] { tick(); });
+    await_wave();
   }
   return lease;
 }

@@ -26,6 +26,7 @@
 #include "sessions/client/delivery_writer.h"
 #include "sessions/client/origin_relay.h"
 #include "sessions/client/quorum_client.h"
+#include "sessions/client/round_budget.h"
 #include "sessions/client/round_schedule.h"
 #include "sessions/model/idle_time.h"
 #include "sessions/model/record.h"
@@ -36,8 +37,8 @@ namespace touchline::sessions {
 class lease_table {
  public:
   lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
-              delivery_writer& deliveries, std::function<bool(match_id)> counts_deliveries,
-              std::function<millis(match_id)> segment_ms);
+              round_budget& early_rounds, delivery_writer& deliveries,
+              std::function<bool(match_id)> counts_deliveries, std::function<millis(match_id)> segment_ms);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -70,8 +71,8 @@ class lease_table {
 
   /// Takes a confirmed change, if the session is served here.
   void adopt(const session_claims& session, const preferences& chosen);
-  /// Queues the runs for a round that leaves within posted_wait_ms(). False if the session has no lease here.
-  /// Otherwise `done` may be told later whether all are confirmed.
+  /// Queues the runs for a round that leaves within posted_wait_ms(), or with the next wave. False if the
+  /// session has no lease here. Otherwise `done` may be told later whether all are confirmed.
   bool post(match_id match, shard_id shard, const session_key& key, const run_list& runs,
             const viewer_profile& viewer, std::function<void(bool)> done);
   /// The more viewers there are, the likelier it is that others will share the round.
@@ -115,6 +116,7 @@ class lease_table {
     std::vector<lease_ref> urgent;
     std::vector<parting_draws> parted;
     millis renewed_ms = 0;                      // the sending of the last full round that succeeded
+    millis renewal_sent_ms = 0;                 // of the last, whether or not it did
     millis first_ack_ms = 0;                    // when the oldest of `acks` was queued
     std::optional<segment_number> highest_ack;  // that has ever been queued
     bool counts_deliveries = false;
@@ -157,6 +159,7 @@ class lease_table {
     match_id match = 0;
     segment_number horizon = 0;
     millis sent_ms = 0;
+    wire::pace pace = wire::routine;
     std::string records;
     std::string idle;
     wire::draw_report drawn;
@@ -203,9 +206,11 @@ class lease_table {
 
   // lease_table_rounds.cpp
   void tick();
+  void await_wave();
+  void send_wave();
   void send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due, millis now_ms);
   void renew_soon(lease_id lease);
-  void renew_urgent();
+  void renew_urgent(group& of);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
   void ask_for_ends(const group& lapsed, millis now_ms);
   [[nodiscard]] round begin_round(const group& from, millis now_ms) const;
@@ -225,6 +230,7 @@ class lease_table {
   node_id self_;
   quorum_client& quorum_;
   origin_relay& relay_;
+  round_budget& early_rounds_;
   delivery_writer& deliveries_;
   std::function<bool(match_id)> counts_deliveries_;
   std::function<millis(match_id)> segment_ms_;
@@ -234,14 +240,13 @@ class lease_table {
   /// Kept until the shard answers again, or each new request of such a session would get plain video.
   std::map<shard_id, absl::flat_hash_set<session_key>> relayed_ends_;
   std::map<match_id, match_groups> matches_;
-  std::vector<std::shared_ptr<group>> urgent_groups_;
   std::vector<waiter> waiters_;
   std::function<void(lease_id)> on_change_ = [](lease_id) {};
   std::function<void(lease_id, sharing)> on_sharing_ = [](lease_id, sharing) {};
   std::uint64_t draw_reports_ = 0;
   std::function<bool(lease_id)> hung_up_ = [](lease_id) { return false; };
   util::timer tick_timer_;
-  util::timer urgent_timer_;
+  util::timer wave_timer_;
   util::timer wake_timer_;
 };
 

@@ -89,7 +89,9 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
     waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs,
                               needs_read(slots_[lease], runs));
     waiting.highest_ack = std::max(waiting.highest_ack.value_or(0), last);
-    waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
+    if (quorum_.is_near(shard)) {
+      waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
+    }
     return true;
   }
   return false;
@@ -139,7 +141,11 @@ lease_table::round lease_table::take_acks(group& from, millis now_ms) {
 }
 
 void lease_table::send_deferred(round& read) {
-  round batch{.shard = read.shard, .match = read.match, .horizon = read.horizon, .sent_ms = clock_.now_ms()};
+  round batch{.shard = read.shard,
+              .match = read.match,
+              .horizon = read.horizon,
+              .sent_ms = clock_.now_ms(),
+              .pace = wire::soon};
   for (auto& [index, queued] : std::exchange(read.deferred, {})) {
     if (auto posted = read.deferred_posted.extract(index)) {
       batch.posted[batch.acks.size()] = std::move(posted.mapped());

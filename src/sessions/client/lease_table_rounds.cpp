@@ -17,15 +17,16 @@ namespace {
 /// Only a frozen machine holds acknowledgements this long. The match's receipts may have closed meanwhile.
 constexpr millis max_ack_age_ms = 5000;
 
+constexpr millis overdue_renewal_ms = max_renewal_age_ms + 100;
 /// Overlays must go on while disks are full or slow.
 constexpr millis mark_flush_wait_ms = 100;
-constexpr millis gather_urgent_ms = 2;
 /// A late answer still renews a lease, and a late flush still confirms.
 constexpr millis round_timeout_ms = 10'000;
 
 }  // namespace
 
 void lease_table::tick() {
+  using enum round_schedule::round_kind;
   const millis now_ms = clock_.now_ms();
   for (auto& [id, match] : matches_) {
     const round_schedule::round_kind due = match.schedule.next_round(now_ms);
@@ -35,7 +36,12 @@ void lease_table::tick() {
         std::ranges::for_each(each->members, std::bind_front(&lease_table::want, this));
       }
       release_idle_mark(*each, now_ms);
-      send_due_round(each, due, now_ms);
+      // A group that has changed between near and far, or a step of the wall clock, must not miss a renewal.
+      if (now_ms - each->renewal_sent_ms > overdue_renewal_ms) {
+        send_due_round(each, renewal, now_ms);
+      } else if (due != none && quorum_.is_near(shard)) {
+        send_due_round(each, due, now_ms);
+      }
     }
     std::erase_if(match.groups, [](const auto& each) {
       return each.second->members.empty() && each.second->acks.empty() && each.second->parted.empty();
@@ -45,6 +51,27 @@ void lease_table::tick() {
   wake_waiters();
   if (matches_.empty() && waiters_.empty()) {
     tick_timer_.stop();
+    wave_timer_.stop();
+  }
+}
+
+void lease_table::await_wave() {
+  // A timer may run a little early by the wall clock, and must not then make the same wave again.
+  constexpr millis least_ms = wave_period_ms / 10;
+  wave_timer_.once(least_ms + wave_period_ms - ((clock_.wall_ms() + least_ms) % wave_period_ms),
+                   [this] { send_wave(); });
+}
+
+void lease_table::send_wave() {
+  using enum round_schedule::round_kind;
+  await_wave();
+  const bool renews = (clock_.wall_ms() + (wave_period_ms / 2)) / wave_period_ms % 2 == 0;
+  for (const auto& [id, match] : matches_) {
+    for (const auto& [shard, each] : match.groups) {
+      if (!quorum_.is_near(shard)) {
+        send_due_round(each, renews ? renewal : acks_only, clock_.now_ms());
+      }
+    }
   }
 }
 
@@ -57,7 +84,7 @@ void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedul
   }
   if ((!of->members.empty() || !of->parted.empty()) && due == renewal) {
     renew_all(of, now_ms);
-  } else if (!of->acks.empty() && due != none) {
+  } else if (!of->acks.empty()) {
     send(take_acks(*of, now_ms));
   }
 }
@@ -69,25 +96,21 @@ void lease_table::renew_soon(lease_id lease) {
     return;
   }
   if (held.in->urgent.empty()) {
-    urgent_groups_.push_back(held.in);
+    early_rounds_.when_allowed(held.in->shard, [this, in = held.in] { renew_urgent(*in); });
   }
   held.in->urgent.push_back({lease, held.generation});
-  if (!urgent_timer_.pending()) {
-    urgent_timer_.once(gather_urgent_ms, [this] { renew_urgent(); });
-  }
 }
 
-void lease_table::renew_urgent() {
-  for (const std::shared_ptr<group>& each : std::exchange(urgent_groups_, {})) {
-    round batch = begin_round(*each, clock_.now_ms());
-    for (const lease_ref ref : std::exchange(each->urgent, {})) {
-      if (slot* held = resolve(ref)) {
-        held->urgent = false;
-        add_record(batch, ref, held->key);
-      }
+void lease_table::renew_urgent(group& of) {
+  round batch = begin_round(of, clock_.now_ms());
+  batch.pace = wire::soon;
+  for (const lease_ref ref : std::exchange(of.urgent, {})) {
+    if (slot* held = resolve(ref)) {
+      held->urgent = false;
+      add_record(batch, ref, held->key);
     }
-    send(std::move(batch));
   }
+  send(std::move(batch));
 }
 
 void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs,
@@ -139,6 +162,9 @@ lease_table::round lease_table::begin_round(const group& from, millis now_ms) co
 
 void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
   round batch = take_acks(*due, now_ms);
+  if (now_ms - std::exchange(due->renewal_sent_ms, now_ms) >= max_renewal_age_ms) {
+    batch.pace = wire::soon;  // there is no time to wait for a keepalive
+  }
   std::vector<bool> covered(due->members.size());
   for (const lease_ref ref : batch.leases) {
     if (const slot* held = resolve(ref)) {
@@ -211,7 +237,8 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
                                learn(*sent, answer);
                                learn_sharing(*sent, answer);
                              },
-                         .timeout_ms = lease_ms};
+                         .timeout_ms = lease_ms,
+                         .pace = sent->pace};
   handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
     if (answered && on_renewed) {
       on_renewed();

@@ -22,10 +22,14 @@ void origin_relay::ask(shard_id shard, wire::batch batch,
   request.set_shard(shard);
   *request.mutable_entry() = *entry;
   *request.mutable_merge() = std::move(batch);
-  const node_id origin = view_.origins()[turns_[shard]++ % view_.origins().size()];
+  request.set_pace(wire::routine);
+  // Origins and gateways take turns, since one may be silent too. All edges take the same, to share
+  // envelopes.
+  const auto turn = static_cast<std::uint32_t>(clock_.wall_ms() / segment_period_ms);
+  const auto origins = static_cast<std::uint32_t>(view_.origins().size());
   for (const node_id member : members_of(*entry)) {
     if (member != view_.self() && !channel_.has_heard(member, lease_ms)) {
-      channel_.send_through(origin, member, request);
+      channel_.send_by_origin(view_.origins()[turn % origins], member, turn / origins, request);
     }
   }
 }

@@ -1,4 +1,4 @@
-// Asks replicas that this machine cannot hear, by way of an origin.
+// Asks replicas that this machine cannot hear, by way of an origin, which hears only from sites' gateways.
 // An edge that is cut off from the others may still have the video. This is how it learns that a session has
 // ended, which any one replica can say for certain. The answers renew no lease, as receipts could not follow.
 #pragma once
@@ -34,7 +34,6 @@ class origin_relay {
   const shard_table& shards_;
   const cluster::map_view& view_;
   std::list<question> open_;
-  std::map<shard_id, std::size_t> turns_;  // origins take turns, since one may be silent too
 };
 
 }  // namespace touchline::sessions

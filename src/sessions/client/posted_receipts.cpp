@@ -5,8 +5,11 @@
 namespace touchline::sessions {
 namespace {
 
-/// Beyond the wait for a round: the way to the home and back, and the round's own trip and flush.
-constexpr millis confirm_within_ms = 350;
+/// Beyond the wait for a round: the way to the home and back, its next keepalive, and the round's own trip
+/// and flush.
+constexpr millis confirm_within_ms = 550;
+/// Players have tried elsewhere by then.
+constexpr millis give_up_after_ms = 2500;
 
 }  // namespace
 
@@ -36,8 +39,8 @@ void posted_receipts::record(const session_claims& session, std::vector<impressi
                    posted.viewer, std::bind_front(&posted_receipts::conclude, this, id, true)) ||
       send_home(id, runs);
   if (riding) {
-    posted.timeout.once(leases_.posted_wait_ms() + confirm_within_ms,
-                        [this, id] { conclude(id, true, false); });
+    const millis wait_ms = leases_.posted_wait_ms() + confirm_within_ms;
+    posted.timeout.once(wait_ms, [this, id, wait_ms] { on_overdue(id, wait_ms); });
   } else {
     conclude(id, false, false);
   }
@@ -60,6 +63,8 @@ bool posted_receipts::send_home(std::uint64_t id, const run_list& runs) {
   request.set_shard(session.shard);
   *request.mutable_posted() = batch_of(posted.session.match, session,
                                        {.runs = runs, .control = control_ref({.viewer = posted.viewer})});
+  request.set_pace(wire::routine);
+  posted.sent_to = entry->home();
   channel_.send(entry->home(), request);
   return true;
 }
@@ -78,13 +83,31 @@ void posted_receipts::take_from_peer(node_id from, const wire::request& request)
   }
 }
 
-void posted_receipts::conclude(std::uint64_t id, bool was_sent, bool confirmed) {
-  if (auto ended = open_.extract(id); ended && confirmed) {
-    ended.mapped().done({outcome::confirmed, std::move(ended.mapped().seen)});
-  } else if (ended) {
-    alone_.record(ended.mapped().session, ended.mapped().viewer, ended.mapped().seen, was_sent,
-                  std::move(ended.mapped().done));
+void posted_receipts::on_overdue(std::uint64_t id, millis waited_ms) {
+  posting& posted = open_.at(id);
+  // This machine is one of the replicas, so a home that had taken them would have sent it their round.
+  if (posted.sent_to && !channel_.has_heard(*posted.sent_to, waited_ms)) {
+    conclude(id, true, false);
+  } else {
+    posted.timeout.once(give_up_after_ms - waited_ms,
+                        [this, id] { open_.extract(id).mapped().done({outcome::no_quorum}); });
   }
+}
+
+void posted_receipts::conclude(std::uint64_t id, bool was_sent, bool confirmed) {
+  auto ended = open_.extract(id);
+  if (!ended) {
+    return;
+  }
+  posting& posted = ended.mapped();
+  if (confirmed) {
+    posted.done({outcome::confirmed, std::move(posted.seen)});
+    return;
+  }
+  budget_.when_allowed(
+      posted.session.session.shard,
+      [this, was_sent, session = posted.session, viewer = posted.viewer, seen = std::move(posted.seen),
+       done = std::move(posted.done)] { alone_.record(session, viewer, seen, was_sent, done); });
 }
 
 }  // namespace touchline::sessions

@@ -29,6 +29,7 @@ void quorum_client::call(shard_id shard, wire::batch batch, call_handlers handle
   const auto call = calls_.emplace(calls_.end());
   call->request.set_shard(shard);
   *call->request.mutable_merge() = std::move(batch);
+  call->request.set_pace(handlers.pace);
   call->handlers = std::move(handlers);
   call->started_ms = clock_.now_ms();
   if (calls_.size() > max_open_calls) {
@@ -55,6 +56,11 @@ bool quorum_client::silent(shard_id shard) const {
   return !is_read_quorum(*entry, in_reach);
 }
 
+bool quorum_client::is_near(shard_id shard) const {
+  const cluster::shard_entry* entry = shards_.find(shard);
+  return entry != nullptr && channel_.direct().are_fallbacks(*entry);
+}
+
 void quorum_client::attempt(call_ref call) {
   const cluster::shard_entry* entry = shards_.find(call->request.shard());
   if (!entry) {
@@ -62,7 +68,7 @@ void quorum_client::attempt(call_ref call) {
   }
   call->reply_to.emplace(channel_,
                          [this, call](node_id from, const wire::reply& reply) { take(call, from, reply); });
-  call->flushes.emplace(clock_, channel_, call->request.shard(), *entry,
+  call->flushes.emplace(clock_, channel_, call->request.shard(), *entry, call->request.pace(),
                         [call] { finish(call->handlers.on_stored, true); });
   call->retry_ms = clock_.now_ms() + retry_after_ms;
   call->sent.clear();
@@ -71,7 +77,7 @@ void quorum_client::attempt(call_ref call) {
   call->request.set_id(call->reply_to->id());
   *call->request.mutable_entry() = *entry;
   for (const node_id member : members_of(*entry)) {
-    call->sent.try_emplace(member, channel_.peers(), member, rpc::channel::sessions);
+    call->sent.try_emplace(member, channel_.peers(), member, clock_.running_ms());
     channel_.send(member, call->request);
   }
 }
@@ -122,14 +128,19 @@ void quorum_client::take_conflict(call_ref call, node_id from, const wire::confl
 }
 
 void quorum_client::retry(open_call& call) {
-  for (auto& [member, copies] : call.sent) {
+  for (auto& [member, sent] : call.sent) {
     const bool awaited = (call.handlers.on_read && !holds(call.answered, member)) ||
                          (call.handlers.on_stored && !holds(call.stored, member));
-    if (awaited && copies.retry_if_lost()) {
+    const std::optional<millis> patience_ms = channel_.patience_ms(member, call.request.pace());
+    const millis waited_ms = clock_.running_ms() - sent.last_ms;
+    const bool overdue = patience_ms && waited_ms >= *patience_ms << sent.repeats;
+    if (awaited && waited_ms >= retry_after_ms &&
+        (overdue ? sent.copies.retry_unanswered() : sent.copies.retry_if_lost())) {
+      sent.last_ms = clock_.running_ms();
+      sent.repeats += overdue ? 1 : 0;
       channel_.send(member, call.request);
     }
   }
-  call.retry_ms = clock_.now_ms() + retry_after_ms;
   finish(call.handlers.on_all_answered, false);
 }
 

@@ -1,6 +1,7 @@
 // Sends one batch to all of a shard's members, and says when enough have answered and enough have flushed.
 // There is no leader and no failure detector: a dead or silent minority costs nothing.
-// A member gets the batch again only if its link has lost something, so slowness adds no traffic.
+// A member gets the batch again only if its link has lost something, so slowness adds no traffic. Nothing
+// says when a gateway has, so a member that is reached through those is asked again after ever longer pauses.
 #pragma once
 
 #include <functional>
@@ -29,6 +30,7 @@ struct call_handlers {
   std::function<void(const wire::conflict&)> on_conflict;
   /// Those that have not run by then are told false. This suits a request that somebody waits for.
   millis timeout_ms = 1500;
+  wire::pace pace = wire::at_once;
 };
 
 class quorum_client {
@@ -39,11 +41,21 @@ class quorum_client {
   virtual void call(shard_id shard, wire::batch batch, call_handlers handlers);
   /// So many of its members have been silent for so long that the rest are no read quorum.
   [[nodiscard]] bool silent(shard_id shard) const;
+  /// Its members get this machine's keepalives, so routine calls to it cost no request.
+  [[nodiscard]] bool is_near(shard_id shard) const;
 
  protected:
   void count_failure() { failures_.Increment(); }
 
  private:
+  struct sent_copy {
+    sent_copy(rpc::transport& peers, node_id member, millis running_ms)
+        : copies(peers, member, rpc::channel::sessions), last_ms(running_ms) {}
+
+    rpc::peer_call copies;
+    millis last_ms = 0;  // on the clock that leaves out stalls
+    int repeats = 0;
+  };
   struct open_call {
     wire::request request;
     call_handlers handlers;
@@ -51,7 +63,7 @@ class quorum_client {
     // One attempt lasts for one term of the shard.
     std::optional<rpc_channel::address> reply_to;
     std::optional<flush_quorum> flushes;
-    std::map<node_id, rpc::peer_call> sent;
+    std::map<node_id, sent_copy> sent;
     millis retry_ms = 0;
     node_set answered;
     node_set stored;

@@ -6,8 +6,6 @@ namespace {
 /// How long the second half of a burst's acknowledgements takes to follow the first.
 constexpr millis burst_tail_ms = 300;
 constexpr millis min_renewal_age_ms = segment_period_ms * 3 / 4;
-/// Leaves time for a lost packet to be sent again before the leases lapse.
-constexpr millis max_renewal_age_ms = 2200;
 constexpr millis straggler_period_ms = 500;
 /// Later than this after a renewal, the next burst may have begun, and a round would split it.
 constexpr millis last_straggler_round_ms = segment_period_ms * 3 / 5;

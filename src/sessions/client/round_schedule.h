@@ -3,6 +3,10 @@
 // Most of a match's acknowledgements arrive together, with the next requests. The round that renews the
 // leases follows them, so it falls between that match's bursts and names each session only once. Stragglers'
 // acknowledgements go in smaller rounds in between. Each match has its own schedule and delays no other work.
+//
+// That is for *near* shards, whose rounds ride on keepalives. Any other round costs messages of its own, so
+// those leave in *waves*, at the same wall time on every machine, and share envelopes at gateways and
+// replicas. A wrong clock only costs that sharing.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +16,12 @@
 #include "model/types.h"
 
 namespace touchline::sessions {
+
+/// Every other wave renews leases, which leaves time to ask again by other gateways. The rest carry only
+/// receipts.
+constexpr millis wave_period_ms = 750;
+/// Leaves time for a lost packet to be sent again before the leases lapse.
+constexpr millis max_renewal_age_ms = 2200;
 
 class round_schedule {
  public:

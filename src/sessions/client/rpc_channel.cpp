@@ -1,13 +1,38 @@
 #include "sessions/client/rpc_channel.h"
 
+#include <cmath>
+
 namespace touchline::sessions {
 namespace {
 
 /// One packet. On a lossy link, TCP carries only a few a second.
 constexpr std::size_t bulk_bytes = 1500;
 constexpr millis unhurried_wait_ms = 80;
-/// A write between hosts costs far more than what it carries, so a busy peer gets a hundred a second at most.
-constexpr millis spacing_ms = 10;
+/// A keepalive that is this late is not waited for.
+constexpr millis keepalive_grace_ms = 50;
+/// The usual gateways are then tried again, since traffic that is spread over others shares fewer messages.
+constexpr millis detour_ms = 30'000;
+
+/// A write between hosts costs far more than what it carries, so even the most urgent keep some distance.
+struct pace_rule {
+  millis gather_ms;    // the wait for company
+  millis spacing_ms;   // after the peer's last envelope
+  millis patience_ms;  // beyond the round trip, for all the waits on a way through gateways
+};
+
+pace_rule rule_of(wire::pace pace, bool panicking) {
+  if (panicking && pace != wire::at_once) {
+    return {80, 400, 1500};  // packets are what is short
+  }
+  switch (pace) {
+    case wire::routine:
+      return {40, 100, 450};
+    case wire::soon:
+      return {0, 30, 250};
+    default:
+      return {0, 10, 200};
+  }
+}
 
 }  // namespace
 
@@ -15,9 +40,8 @@ wire::reply reply_to(const wire::request& request) {
   wire::reply reply;
   reply.set_id(request.id());
   reply.set_shard(request.shard());
-  if (request.has_caller()) {
-    reply.set_caller(request.caller());
-  }
+  reply.set_pace(request.pace());
+  *reply.mutable_callers() = request.callers();
   return reply;
 }
 
@@ -26,65 +50,145 @@ rpc_channel::address::address(rpc_channel& channel, reply_handler handler)
   channel_.waiting_[id_] = std::move(handler);
 }
 
-rpc_channel::rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards,
-                         std::uint64_t first_id)
-    : clock_(clock), peers_(peers), shards_(shards), next_id_(first_id), flush_timer_(clock) {
-  for (const rpc::channel lane : {rpc::channel::sessions, rpc::channel::sessions_bulk}) {
+rpc_channel::rpc_channel(const session_context& node, shard_table& shards,
+                         std::function<bool(node_id)> alive_in_site)
+    : clock_(node.clock),
+      peers_(node.peers),
+      view_(node.view),
+      direct_(
+          node.view,
+          [this, alive = std::move(alive_in_site)](node_id peer) {
+            return alive(peer) && !peers_.unreachable(peer);
+          },
+          node.all_peers_up_to),
+      shards_(shards),
+      next_id_(node.random),
+      flush_timer_(node.clock) {
+  for (const rpc::channel on : {rpc::channel::sessions, rpc::channel::sessions_bulk}) {
     peers_.listen_for<wire::envelope>(
-        lane, [this](node_id from, wire::envelope& envelope) { open(from, envelope); });
+        on, [this, on](node_id from, wire::envelope& envelope) { open(from, envelope, rpc::lane_of(on)); });
   }
+}
+
+std::optional<millis> rpc_channel::next_keepalive_ms(node_id peer) const {
+  const auto found = contacts_.find(peer);
+  return found != contacts_.end() && found->second.keepalive_by_ms > clock_.now_ms()
+             ? found->second.keepalive_by_ms
+             : std::nullopt;
+}
+
+std::optional<millis> rpc_channel::patience_ms(node_id to, wire::pace pace) const {
+  if (direct_.contains(to)) {
+    return std::nullopt;
+  }
+  return rule_of(pace, panicking_).patience_ms +
+         std::lround(cluster::round_trip_ms(view_.map(), view_.own_site(), view_.node(to).site()));
 }
 
 bool rpc_channel::has_heard(node_id peer, millis within_ms) const {
-  const auto found = heard_ms_.find(peer);
-  return found != heard_ms_.end() && clock_.now_ms() - found->second < within_ms;
+  const auto found = contacts_.find(peer);
+  return found != contacts_.end() && found->second.heard_ms > clock_.now_ms() - within_ms;
 }
 
 millis rpc_channel::unanswered_ms(node_id peer) const {
-  const auto found = asked_running_ms_.find(peer);
-  return found != asked_running_ms_.end() ? clock_.running_ms() - found->second : 0;
+  const auto found = contacts_.find(peer);
+  const millis running_ms = clock_.running_ms();
+  return found != contacts_.end() ? running_ms - found->second.asked_running_ms.value_or(running_ms) : 0;
+}
+
+cluster::route rpc_channel::route_to(node_id to) const {
+  const auto found = detours_.find(to);
+  return direct_.route_to(
+      to, found != detours_.end() && clock_.now_ms() < found->second.ends_ms ? found->second.turn : 0);
+}
+
+/// The node itself may be what is silent. Its requests then go round the gateways, which does no harm.
+void rpc_channel::turn_if_silent(node_id to, wire::pace pace) {
+  const std::optional<millis> wait_ms = patience_ms(to, pace);
+  if (!wait_ms) {
+    return;
+  }
+  detour& taken = detours_[to];
+  if (taken.answer_due_ms && clock_.running_ms() >= *taken.answer_due_ms) {
+    taken = {.turn = clock_.now_ms() < taken.ends_ms ? taken.turn + 1 : 1,
+             .ends_ms = clock_.now_ms() + detour_ms};
+  }
+  const millis answer_due_ms = clock_.running_ms() + *wait_ms;
+  taken.answer_due_ms = std::min(taken.answer_due_ms.value_or(answer_due_ms), answer_due_ms);
 }
 
 void rpc_channel::send(node_id to, const wire::request& request) {
-  asked_running_ms_.try_emplace(to, clock_.running_ms());
-  *envelope_for(to).add_requests() = request;
-}
-
-void rpc_channel::send(node_id to, wire::reply reply) {
-  *envelope_for(to).add_replies() = std::move(reply);
-}
-
-void rpc_channel::send_soon(node_id to, wire::reply reply) {
-  *envelope_for(to, unhurried_wait_ms).add_replies() = std::move(reply);
+  std::optional<millis>& asked_ms = contacts_[to].asked_running_ms;
+  asked_ms = asked_ms.value_or(clock_.running_ms());
+  turn_if_silent(to, request.pace());
+  send_along(route_to(to), request, rpc::lane::control);
 }
 
 void rpc_channel::send_through(node_id gateway, node_id to, wire::request request) {
-  if (gateway != to) {
-    request.set_destination(to);
-  }
-  *envelope_for(gateway).add_requests() = std::move(request);
+  send_along(gateway == to ? cluster::route{to} : cluster::route{gateway, to}, std::move(request),
+             rpc::lane::control);
+}
+
+void rpc_channel::send_by_origin(node_id origin, node_id to, std::uint32_t turn, wire::request request) {
+  send_along(direct_.route_by_origin(to, origin, turn), std::move(request), rpc::lane::control);
 }
 
 void rpc_channel::send_bulk(node_id to, wire::request request) {
-  wire::envelope alone;
-  const bool large = request.ByteSizeLong() > bulk_bytes;
-  *(large ? alone : envelope_for(to)).add_requests() = std::move(request);
-  if (large) {
-    peers_.send_message(to, rpc::channel::sessions_bulk, alone);
-  }
+  const rpc::lane lane = request.ByteSizeLong() > bulk_bytes ? rpc::lane::bulk : rpc::lane::control;
+  send_along(route_to(to), std::move(request), lane);
+}
+
+void rpc_channel::send(node_id to, wire::reply reply) {
+  post(to, std::move(reply), rpc::lane::control);
+}
+
+void rpc_channel::send_soon(node_id to, wire::reply reply) {
+  post(to, std::move(reply), rpc::lane::control, unhurried_wait_ms);
 }
 
 void rpc_channel::send_bulk(node_id to, wire::reply reply) {
-  wire::envelope alone;
-  const bool large = reply.ByteSizeLong() > bulk_bytes;
-  *(large ? alone : envelope_for(to)).add_replies() = std::move(reply);
-  if (large) {
-    peers_.send_message(to, rpc::channel::sessions_bulk, alone);
-  }
+  const rpc::lane lane = reply.ByteSizeLong() > bulk_bytes ? rpc::lane::bulk : rpc::lane::control;
+  post(to, std::move(reply), lane);
 }
 
-wire::envelope& rpc_channel::envelope_for(node_id to, millis wait_ms) {
-  const millis due_ms = std::max(clock_.now_ms() + wait_ms, not_before_ms_[to]);
+void rpc_channel::send_along(const cluster::route& hops, wire::request request, rpc::lane lane) {
+  const node_id to = hops.front();
+  request.mutable_onward()->Assign(hops.begin() + 1, hops.end());
+  if (lane == rpc::lane::bulk) {
+    wire::envelope alone;
+    *alone.add_requests() = std::move(request);
+    peers_.send_message(to, rpc::channel::sessions_bulk, alone);
+    return;
+  }
+  // Only a request to the peer itself waits for a keepalive, so that a lease loses at most one tick.
+  const bool rides = request.pace() == wire::routine && request.callers().empty() && hops.size() == 1;
+  const millis leaves_ms =
+      (rides ? next_keepalive_ms(to) : std::nullopt).value_or(due_ms(to, request.pace()));
+  *envelope_for(to, leaves_ms).add_requests() = std::move(request);
+}
+
+void rpc_channel::post(node_id to, wire::reply reply, rpc::lane lane, millis gather_ms) {
+  if (lane == rpc::lane::bulk) {
+    wire::envelope alone;
+    *alone.add_replies() = std::move(reply);
+    peers_.send_message(to, rpc::channel::sessions_bulk, alone);
+    return;
+  }
+  wire::envelope& envelope = envelope_for(to, due_ms(to, reply.pace(), gather_ms));
+  *envelope.add_replies() = std::move(reply);
+}
+
+millis rpc_channel::due_ms(node_id to, wire::pace pace, millis gather_ms) {
+  if (const auto keepalive_ms = next_keepalive_ms(to); keepalive_ms && panicking_ && pace != wire::at_once) {
+    return *keepalive_ms;
+  }
+  const pace_rule rule = rule_of(to == view_.self() ? wire::at_once : pace, panicking_);
+  const millis gathered_ms = clock_.now_ms() + std::max(rule.gather_ms, gather_ms);
+  const std::optional<millis> sent_ms = contacts_[to].sent_ms;
+  return sent_ms ? std::max(gathered_ms, *sent_ms + rule.spacing_ms) : gathered_ms;
+}
+
+wire::envelope& rpc_channel::envelope_for(node_id to, millis due_ms) {
   outbox& waiting = outgoing_.try_emplace(to, wire::envelope(), due_ms).first->second;
   waiting.due_ms = std::min(waiting.due_ms, due_ms);
   flush_at(due_ms);
@@ -99,7 +203,6 @@ void rpc_channel::flush_at(millis due_ms) {
 }
 
 void rpc_channel::flush() {
-  flush_timer_.stop();
   const millis now_ms = clock_.now_ms();
   std::erase_if(outgoing_, [this, now_ms](const auto& each) {
     const auto& [to, waiting] = each;
@@ -108,28 +211,47 @@ void rpc_channel::flush() {
       return false;
     }
     peers_.send_message(to, rpc::channel::sessions, waiting.envelope);
-    not_before_ms_[to] = now_ms + spacing_ms;
+    contacts_[to].sent_ms = now_ms;
     return true;
   });
 }
 
-void rpc_channel::open(node_id from, wire::envelope& envelope) {
-  heard_ms_[from] = clock_.now_ms();
-  asked_running_ms_.erase(from);
-  for (wire::request& request : *envelope.mutable_requests()) {
-    take(from, request);
-  }
-  for (wire::reply& reply : *envelope.mutable_replies()) {
-    take(from, reply);
+std::string rpc_channel::load(node_id to, millis period_ms) {
+  contacts_[to].keepalive_by_ms = clock_.now_ms() + period_ms + keepalive_grace_ms;
+  const auto waiting = outgoing_.extract(to);
+  return waiting ? waiting.mapped().envelope.SerializeAsString() : "";
+}
+
+void rpc_channel::unload(node_id from, std::string_view bytes) {
+  if (wire::envelope envelope; envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    open(from, envelope, rpc::lane::control);
   }
 }
 
-void rpc_channel::take(node_id from, wire::request& request) {
-  if (request.has_destination()) {
-    const node_id to = request.destination();
-    request.clear_destination();
-    request.set_caller(from);
-    send(to, request);
+void rpc_channel::hear(node_id from) {
+  contact& known = contacts_[from];
+  known.heard_ms = clock_.now_ms();
+  known.asked_running_ms.reset();
+  if (const auto found = detours_.find(from); found != detours_.end()) {
+    found->second.answer_due_ms.reset();
+  }
+}
+
+void rpc_channel::open(node_id from, wire::envelope& envelope, rpc::lane lane) {
+  hear(from);
+  for (wire::request& request : *envelope.mutable_requests()) {
+    take(from, request, lane);
+  }
+  for (wire::reply& reply : *envelope.mutable_replies()) {
+    take(from, reply, lane);
+  }
+}
+
+void rpc_channel::take(node_id from, wire::request& request, rpc::lane lane) {
+  if (!request.onward().empty()) {
+    const cluster::route hops(request.onward().begin(), request.onward().end());
+    request.add_callers(from);
+    send_along(hops, std::move(request), lane);
     return;
   }
   shards_.adopt(request.shard(), request.entry());
@@ -138,19 +260,23 @@ void rpc_channel::take(node_id from, wire::request& request) {
   }
 }
 
-void rpc_channel::take(node_id from, wire::reply& reply) {
-  if (reply.has_caller()) {
-    const node_id to = reply.caller();
-    reply.clear_caller();
-    send(to, std::move(reply));
+void rpc_channel::take(node_id from, wire::reply& reply, rpc::lane lane) {
+  const node_id replier = reply.has_replier() ? reply.replier() : from;
+  if (!reply.callers().empty()) {
+    const node_id to = *reply.callers().rbegin();
+    reply.mutable_callers()->RemoveLast();
+    // What an origin passes on counts as its own, since it shows nothing of the ways between edges.
+    reply.set_replier(view_.node(view_.self()).role() == cluster::origin ? view_.self() : replier);
+    post(to, std::move(reply), lane);
     return;
   }
+  hear(replier);
   if (reply.has_newer_entry()) {
     shards_.adopt(reply.shard(), reply.newer_entry());
   }
   if (const auto found = waiting_.find(reply.id()); found != waiting_.end()) {
     const reply_handler handler = found->second;
-    handler(from, reply);
+    handler(replier, reply);
   }
 }
 

@@ -119,6 +119,7 @@ class posting : public std::enable_shared_from_this<posting> {
                 receipt_horizon{std::ranges::max(seen_, {}, &impression::segment).segment + 1});
     }
     batch.set_query(wire::whole_records);
+    handlers.pace = wire::soon;
     handlers.on_answer = [self = shared_from_this()](const wire::answer& answer) {
       if (record_reader reader(answer.records()); reader.next()) {
         self->ended_from_ = std::min(self->ended_from_, reader.value().control.ended_from());
@@ -157,8 +158,9 @@ class posting : public std::enable_shared_from_this<posting> {
     quorum_.call(
         session_.session.shard, std::move(batch),
         {.on_answer = [refused](const wire::answer& answer) { *refused |= has_refusal(answer); },
-         .on_stored = [self = shared_from_this(), refused, if_refused, confirm](
-                          bool stored) { *refused ? std::invoke(if_refused, *self) : confirm(stored); }});
+         .on_stored = [self = shared_from_this(), refused, if_refused,
+                       confirm](bool stored) { *refused ? std::invoke(if_refused, *self) : confirm(stored); },
+         .pace = wire::soon});
   }
 
   void refuse() { done_({may_count_ ? outcome::no_quorum : outcome::session_ended}); }

@@ -61,27 +61,28 @@ void move_cursors(std::vector<cursor>& cursors, segment_number number, const std
   }
 }
 
-/// How far the draws of that span of time reach from a segment, with no gap. They are in order of number.
-segment_number front_of(const std::vector<timed_draw>& draws, segment_number from, millis age_ms,
-                        millis span_ms) {
+/// The draw that reaches furthest from a segment in that span of time, with no gap. They are in order of
+/// number.
+timed_draw front_of(const std::vector<timed_draw>& draws, timed_draw from, millis age_ms, millis span_ms) {
   for (const timed_draw& each : draws) {
-    if (each.number > from && each.number <= from + max_step && each.age_ms <= age_ms &&
+    if (each.number > from.number && each.number <= from.number + max_step && each.age_ms <= age_ms &&
         each.age_ms >= age_ms - span_ms) {
-      from = each.number;
+      from = each;
     }
   }
   return from;
 }
 
 /// The overlapping refills of one player that keeps seeking hold many cursors, but as a whole get no
-/// further, or run away.
+/// further, or run away. Refills come in bursts, so running away is judged by when each front was reached.
 bool moves_with_its_front(const cursor& one, const std::vector<timed_draw>& draws, millis segment_ms) {
   const millis span_ms = segment_ms + report_delay_ms;
-  const millis gained = millis{front_of(draws, one.number, span_ms, span_ms)} -
-                        front_of(draws, one.first_number, one.first_age_ms, span_ms);
-  return gained * segment_ms <= max_front_pace * (one.first_age_ms - span_ms) &&
-         static_cast<double>(gained * segment_ms) >=
-             min_pace * static_cast<double>(one.first_age_ms - span_ms);
+  const timed_draw first =
+      front_of(draws, {one.first_number, 1, one.first_age_ms}, one.first_age_ms, span_ms);
+  const timed_draw last = front_of(draws, {one.number, 1, one.age_ms}, span_ms, span_ms);
+  const millis gained_ms = (millis{last.number} - first.number) * segment_ms;
+  return gained_ms <= max_front_pace * (first.age_ms - last.age_ms) &&
+         static_cast<double>(gained_ms) >= min_pace * static_cast<double>(one.first_age_ms - span_ms);
 }
 
 }  // namespace

@@ -35,6 +35,7 @@ repair_fetch::repair_fetch(const replica_context& context, shard_id shard, const
       timer_(context.clock) {
   request_.set_id(reply_to_.id());
   request_.set_shard(shard);
+  request_.set_pace(chosen.pace);
   *request_.mutable_entry() = entry;
   request_.mutable_compare()->set_even_if_recovering(chosen.even_if_recovering);
   request_.mutable_compare()->set_reporting(chosen.reporting);
@@ -68,6 +69,8 @@ void repair_fetch::send_due_requests() {
     wire::request sent = request_;
     if (state.position == 0 && !state.wants_list) {
       make_brief(*sent.mutable_compare());
+    } else {
+      sent.clear_pace();
     }
     context_.channel.send(member, sent);
   }

@@ -18,6 +18,7 @@ class repair_fetch {
   struct options {
     bool even_if_recovering = false;
     bool reporting = false;
+    wire::pace pace = wire::at_once;  // of first pages. The rest follow at once.
   };
   /// Runs after the page has been merged. It must not destroy the fetch.
   using page_handler = std::function<void(node_id from, const wire::reply&)>;

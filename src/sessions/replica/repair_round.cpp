@@ -14,14 +14,16 @@ constexpr std::size_t max_pushed_bytes = 2 << 20;
 }  // namespace
 
 repair_round::repair_round(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
-                           bool reporting, std::function<void(const summaries&)> on_done)
+                           bool reporting, std::function<void(std::size_t)> on_bytes,
+                           std::function<void(const summaries&)> on_done)
     : context_(context),
       shard_(shard),
       entry_(entry),
+      on_bytes_(std::move(on_bytes)),
       on_done_(std::move(on_done)),
-      flushes_(context.clock, context.channel, shard, entry, [this] { succeed(); }),
+      flushes_(context.clock, context.channel, shard, entry, wire::routine, [this] { succeed(); }),
       target_(context.partitions.describe(shard)),
-      fetch_(context, shard, entry, {.reporting = reporting},
+      fetch_(context, shard, entry, {.reporting = reporting, .pace = wire::routine},
              [this](node_id from, const wire::reply& reply) { take_page(from, reply); }) {
   for (const node_id member : members_of(entry)) {
     members_[member].holds = target_;  // until it says where it differs
@@ -33,6 +35,7 @@ void repair_round::take_page(node_id from, const wire::reply& reply) {
   flushes_.heard(from, reply);
   member_state& member = members_[from];
   for (const wire::difference& each : page.differences()) {
+    on_bytes_(each.records().size());
     member.holds[each.match()].clear_digest();
     *member.holds[each.match()].mutable_buckets() = each.buckets();
   }
@@ -97,6 +100,7 @@ bool repair_round::sync_partition(node_id member, match_id match, const wire::su
 
 void repair_round::push(node_id member, match_id match, std::string records) {
   member_state& state = members_[member];
+  on_bytes_(records.size());
   state.pushed_bytes += records.size();
   state.flush_assured = true;
   ++state.unflushed_pushes;
@@ -111,6 +115,7 @@ void repair_round::push(node_id member, match_id match, std::string records) {
   wire::request request;
   request.set_id(reply_to->id());
   request.set_shard(shard_);
+  request.set_pace(wire::routine);
   *request.mutable_entry() = entry_;
   request.mutable_merge()->set_match(match);
   request.mutable_merge()->set_records(std::move(records));

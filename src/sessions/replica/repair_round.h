@@ -15,9 +15,11 @@ namespace touchline::sessions {
 
 class repair_round {
  public:
+  /// `on_bytes` hears of all the records that are fetched or pushed.
   /// `on_done` runs at most once, and must not destroy the repair round.
   repair_round(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
-               bool reporting, std::function<void(const summaries&)> on_done);
+               bool reporting, std::function<void(std::size_t)> on_bytes,
+               std::function<void(const summaries&)> on_done);
 
  private:
   struct member_state {
@@ -39,6 +41,7 @@ class repair_round {
   replica_context context_;
   shard_id shard_;
   cluster::shard_entry entry_;
+  std::function<void(std::size_t)> on_bytes_;
   std::function<void(const summaries&)> on_done_;
   flush_quorum flushes_;
   summaries target_;  // what will be reported

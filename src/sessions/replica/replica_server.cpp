@@ -306,7 +306,7 @@ void replica_server::take_beacons(node_id from, const wire::request& request) {
 
 void replica_server::compare(node_id from, const wire::request& request, bool counts) {
   if (request.compare().reporting()) {
-    on_reporter_(request.shard(), from);
+    on_reporter_(request.shard(), request.callers().empty() ? from : request.callers(0));
   }
   if (!counts && (!request.compare().even_if_recovering() || partitions_.in_doubt())) {
     return;

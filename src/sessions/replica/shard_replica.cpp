@@ -94,7 +94,7 @@ bool shard_replica::fetched_every_write() const {
 void shard_replica::flush_recovery() {
   partition_store& partitions = context_.partitions;
   *recovery_flushed_ |= partitions.wal().has_gap() && !partitions.emptied(shard_);
-  if (!*recovery_flushed_) {
+  if (!*recovery_flushed_ || partitions.disk_says_emptied(shard_)) {
     partitions.flush_recovered(shard_, [flushed = recovery_flushed_] { *flushed = true; });
   }
 }

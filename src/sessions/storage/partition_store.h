@@ -53,6 +53,8 @@ class partition_store {
   [[nodiscard]] bool emptied(shard_id shard) const {
     return emptied_.contains(shard) && !salvaged_.contains(shard);
   }
+  /// What a restart would find, which knows nothing of what this process has salvaged.
+  [[nodiscard]] bool disk_says_emptied(shard_id shard) const { return emptied_.contains(shard); }
   /// As in model/emptied_mark.h. 0 if the shard has none.
   [[nodiscard]] std::uint64_t emptied_mark(shard_id shard) const;
   void set_emptied(shard_id shard);

@@ -12,9 +12,14 @@ constexpr millis repair_period_ms = 1000;
 constexpr millis min_repair_gap_ms = 300;
 constexpr millis takeover_ms = 1400;
 constexpr millis takeover_stagger_ms = 150;
-/// Repair rounds fail when machines are swamped, which is also when they find most to repair and so cost
-/// most.
-constexpr millis max_back_off_ms = 3000;
+/// So that the turns of two lost replicas delay a row by only a second.
+constexpr millis repair_turn_ms = 500;
+/// In a panic every reporter seems late, and every row overdue.
+constexpr millis takeover_in_panic_ms = 8000;
+/// An edge starts no repair round while earlier ones have moved more than this, unless a row is getting old.
+constexpr double repair_bytes_per_ms = 1000;
+constexpr millis saved_up_repair_ms = 4000;
+constexpr millis max_repair_gap_ms = 5000;
 /// Leaves room for the next row within the 30 s that totals may age.
 constexpr millis max_round_ms = 12'000;
 constexpr millis progress_period_ms = 300;
@@ -22,6 +27,14 @@ constexpr millis progress_period_ms = 300;
 /// The number of replicas, for a node that is none.
 millis rank_of(const cluster::shard_entry& entry, node_id node) {
   return std::ranges::find(entry.replicas(), node) - entry.replicas().begin();
+}
+
+/// Members take turns by the wall clock, in an order that is the same for shards with the same
+/// members, so that their rounds share envelopes.
+bool is_turn_to_repair(const cluster::shard_entry& entry, node_id self, millis wall_ms) {
+  node_set members = members_of(entry);
+  std::ranges::sort(members);
+  return members[static_cast<std::size_t>(wall_ms / repair_turn_ms) % members.size()] == self;
 }
 
 wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::uint64_t statements_made) {
@@ -78,12 +91,7 @@ void totals_reporter::tick() {
       continue;
     }
     shard_state& state = state_of(shard);
-    const millis rank = rank_of(each.entry(), server_.context().view.self());
-    const bool responsible = rank == 0 || overdue_.contains(shard) ||
-                             now_ms - state.heard_ms >= takeover_ms + rank * takeover_stagger_ms;
-    const millis since_ms = now_ms - state.repaired_ms;
-    const millis back_off_ms = std::min(state.failures * repair_period_ms, max_back_off_ms);
-    if (responsible && since_ms >= back_off_ms + (due ? min_repair_gap_ms : takeover_ms)) {
+    if (should_repair(shard, each.entry(), due)) {
       start_repair(shard, each.entry());
     }
     forget_old(state);
@@ -91,6 +99,27 @@ void totals_reporter::tick() {
   if (report_due_ || now_ms - reported_ms_ >= (in_progress ? progress_period_ms : takeover_ms)) {
     report();
   }
+}
+
+bool totals_reporter::should_repair(shard_id shard, const cluster::shard_entry& entry, bool due) {
+  const shard_state& state = state_of(shard);
+  const millis now_ms = clock_.now_ms();
+  const node_id self = server_.context().view.self();
+  const millis rank = rank_of(entry, self);
+  if (rank != 0 && server_.context().channel.panicking() && now_ms - state.heard_ms < takeover_in_panic_ms) {
+    return false;
+  }
+  const bool responsible = rank == 0 || now_ms - state.heard_ms >= takeover_ms + rank * takeover_stagger_ms;
+  const millis since_ms = now_ms - state.repaired_ms;
+  if (static_cast<double>(now_ms) < spent_until_ms_ && since_ms < max_repair_gap_ms) {
+    return false;
+  }
+  if (responsible && state.failures == 0) {
+    return since_ms >= (due ? min_repair_gap_ms : takeover_ms);
+  }
+  // Rounds fail when machines are swamped, which is also when they find most to repair and so cost most.
+  return (responsible || overdue_.contains(shard)) && since_ms >= repair_period_ms &&
+         is_turn_to_repair(entry, self, clock_.wall_ms());
 }
 
 totals_reporter::shard_state& totals_reporter::state_of(shard_id shard) {
@@ -122,6 +151,13 @@ void totals_reporter::on_broadcast(std::string_view bytes) {
   overdue_ = {broadcast.overdue_shards().begin(), broadcast.overdue_shards().end()};
 }
 
+void totals_reporter::spend(std::size_t bytes) {
+  const millis now_ms = clock_.now_ms();
+  spent_until_ms_ = std::clamp(spent_until_ms_, static_cast<double>(now_ms - saved_up_repair_ms),
+                               static_cast<double>(now_ms + max_repair_gap_ms)) +
+                    (static_cast<double>(bytes) / repair_bytes_per_ms);
+}
+
 void totals_reporter::start_repair(shard_id shard, const cluster::shard_entry& entry) {
   shard_state& state = state_of(shard);
   const auto as_of_ms = time_.earliest_ms();
@@ -145,7 +181,8 @@ void totals_reporter::start_repair(shard_id shard, const cluster::shard_entry& e
       }
     }
   };
-  state.rounds.try_emplace(state.repaired_ms, server_.context(), shard, entry, reporting, on_done);
+  state.rounds.try_emplace(state.repaired_ms, server_.context(), shard, entry, reporting,
+                           std::bind_front(&totals_reporter::spend, this), on_done);
 }
 
 /// A round that has succeeded goes on for a while, to repair the slower members.

@@ -1,8 +1,9 @@
 // An edge's traffic with the origins: rows and handover progress go up, and totals come down.
 //
 // A shard's first replica runs a repair round once a second and reports the row. Each other replica takes
-// over when it has heard of no round by one before it, or when the origins say that the row is overdue. Rows
-// are dated by a cluster time that has certainly passed, so they never claim too much.
+// over when it has heard of no round by one before it. When rounds fail, or the origins say that the row is
+// overdue, the replicas take turns, and do not all repair at once. Rows are dated by a
+// cluster time that has certainly passed, so they never claim too much.
 #pragma once
 
 #include <set>
@@ -47,6 +48,9 @@ class totals_reporter {
   shard_state& state_of(shard_id shard);
   void on_other_reporter(shard_id shard, node_id other);
   void on_broadcast(std::string_view bytes);
+  /// `due` is true once a period, when all of an edge's shards repair together.
+  [[nodiscard]] bool should_repair(shard_id shard, const cluster::shard_entry& entry, bool due);
+  void spend(std::size_t bytes);
   void start_repair(shard_id shard, const cluster::shard_entry& entry);
   void forget_old(shard_state& state);
   void report();
@@ -58,6 +62,7 @@ class totals_reporter {
   std::function<match_id()> highest_match_;
   std::map<shard_id, shard_state> shards_;
   millis repairs_due_ms_ = 0;
+  double spent_until_ms_ = 0;  // of the budget of bytes
   millis reported_ms_ = 0;
   bool report_due_ = false;
   std::function<void(wire::report&)> on_report_;
