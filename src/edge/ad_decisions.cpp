@@ -31,6 +31,21 @@ bool is_behind_another_break(const feed::match& match, const model::ad_break& pa
   return false;
 }
 
+/// The segments that this edge knows to be of the same break as `within`. A seal has only the planned end:
+/// the break may have been ended before that, and another begun.
+segment_range break_around(const feed::match& match, const model::seal& within) {
+  const model::ad_break& pause = within.ad_break();
+  for (segment_number last = std::min(pause.end_segment() - 1, match.next()); last > within.number();
+       --last) {
+    const auto held = match.find_or_open(last);
+    if (held && held->sealed.ad_break().number() == pause.number() &&
+        ads::covers(held->sealed.ad_break(), last)) {
+      return {pause.first_segment(), last};
+    }
+  }
+  return {pause.first_segment(), within.number()};
+}
+
 bool came_in_time(const ad_decision& decision, const model::ad_break& pause) {
   return decision.decided_ms < pause.began_ms();
 }
@@ -262,9 +277,8 @@ std::function<void()> ad_decisions::on_storing(const session_id& session, const 
                                             .expires_s = known->expires_s,
                                             .beacons = known->beacons});
   return [this, of, held, kept] {
-    const model::ad_break& played = held->sealed.ad_break();
     edge_.sessions.take_ad_events(of->session.match, of->session.session,
-                                  {played.first_segment(), played.end_segment() - 1},
+                                  break_around(*of->match, held->sealed),
                                   [this, of, held, kept](const std::vector<impression>& events) {
                                     send_beacons(*of, held->sealed.ad_break(), *kept, events);
                                   });

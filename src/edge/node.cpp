@@ -67,6 +67,9 @@ link_rates rates_of(const cluster::node_settings& settings) {
           .card_mbit_s = io::card_mbit_s(host).value_or(0) / settings.edges_on_host};
 }
 
+/// To store the deliveries, read what they count for, and reach the trackers. Supervisors wait for longer.
+constexpr millis last_beacons_ms = 2000;
+
 class node final : viewer_link {
  public:
   explicit node(const cluster::node_context& context)
@@ -164,6 +167,8 @@ class node final : viewer_link {
       }
     });
   }
+
+  bool hurry_deliveries() { return session_store_->hurry_deliveries(); }
 
  private:
   void defer_reading(millis for_ms, http::deferred which) override { server_.defer_reading(for_ms, which); }
@@ -336,6 +341,12 @@ int run(const cluster::node_context& context) {
   const auto running = std::make_unique<node>(context);
   log::info("edge started", {{"listen", context.settings.listen}, {"threads", context.settings.threads}});
   context.loop.run();
+  if (running->hurry_deliveries()) {
+    log::info("the edge sends its ads' beacons before it stops", {{"for_ms", last_beacons_ms}});
+    util::timer last_beacons(context.loop);
+    last_beacons.once(last_beacons_ms, [&context] { context.loop.stop(); });
+    context.loop.run();
+  }
   return 0;
 }
 

@@ -139,6 +139,7 @@ class edge_sessions_impl final : public edge_sessions {
                      std::function<void()> on_stored) override {
     deliveries_.add(match, session, delivered, std::move(on_stored));
   }
+  bool hurry_deliveries() override { return deliveries_.hurry(); }
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done) override {
     client_.end(match, session, from, std::move(done));

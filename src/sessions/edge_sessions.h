@@ -18,6 +18,9 @@ class edge_sessions : public session_store {
   virtual accounts& impressions() = 0;
   /// For a backup. The copy holds every write that this machine has confirmed.
   virtual void copy_disk(std::filesystem::path file, std::function<void(const store::outcome&)> done) = 0;
+  /// The process is about to end, so from now on deliveries are stored as they come. True if beacons wait for
+  /// any of them.
+  virtual bool hurry_deliveries() = 0;
 
   /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
   /// majority, and none is short of replicas for want of it. Any loss of theirs has been reported.

@@ -293,12 +293,72 @@ TEST_F(served_break, the_next_edge_sends_those_that_a_dead_one_had_yet_to) {
   EXPECT_EQ(events_reported(), every_event());
 }
 
+TEST_F(served_break, one_that_is_ended_early_has_no_beacons_for_the_next_breaks_ads) {
+  play_all(0, {0});
+  const segment_number cut_short = first;
+  end_break();
+  put_plan(R"({"ads":[{"creative":"a"}]})");  // the server's choice too
+  open_break();
+  play_all(0, {0, 1, 2, 3, 4, 5, 6, 7});
+  get(0, cut_short, "");
+  EXPECT_THAT(events_reported(), ::testing::ElementsAre("start"));
+  EXPECT_EQ(totals(), (ad_counts{{"a start", 2},
+                                 {"a first_quartile", 1},
+                                 {"a midpoint", 1},
+                                 {"a third_quartile", 1},
+                                 {"a complete", 1}}));
+}
+
+TEST_F(served_break, an_edge_that_is_told_to_stop_leaves_no_beacon_unsent_and_no_hole) {
+  const auto hurry = [this](node_id at) {
+    return dynamic_cast<sessions::edge_sessions&>(cluster.edges[at].core.context().sessions)
+        .hurry_deliveries();
+  };
+  cluster.world.run_for(ad_segments * segment_period_ms);
+  play_all(0, {0, 1, 2}, false);
+  EXPECT_FALSE(hurry(2));
+  EXPECT_TRUE(hurry(0));
+  cluster.world.run_for(500);
+  EXPECT_EQ(beacons.size(), 2);
+  play_all(0, {3}, false);  // it serves until it stops
+  cluster.world.run_for(500);
+  cluster.silence(0);
+  play_all(1, {4, 5, 6, 7}, false);
+  EXPECT_EQ(events_reported(), every_event());
+}
+
 TEST_F(served_break, known_issue_without_receipts_the_rest_of_that_ad_has_none) {
   play_all(0, {0, 1, 2}, false);
   cluster.silence(0);
   play_all(1, {3, 4, 5, 6, 7}, false);
   const std::multiset<std::string> events = events_reported();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events, every_event()), "");
+}
+
+struct break_in_parts : ::testing::Test, tracked_viewer {
+  /// The first part of each segment comes from edge 0, and the second from edge 0 too but in segment 3.
+  void play_parts(std::optional<node_id> second_part_of_3_from) {
+    for (segment_number into = 0; into < ad_segments; ++into) {
+      get(0, first + into, "wait=20000&part=0");
+      if (const std::optional<node_id> at = into == 3 ? second_part_of_3_from : 0) {
+        ASSERT_EQ(ad_in(get(*at, first + into, "wait=20000&part=1").viewer_box), "a");
+      }
+    }
+  }
+
+  break_in_parts() { split_segments_in_two(); }
+};
+
+TEST_F(break_in_parts, a_change_of_edge_within_a_segment_leaves_no_hole) {
+  play_parts(1);
+  EXPECT_EQ(events_reported(), every_event());
+  EXPECT_EQ(deliveries(0).size(), ad_events.size());
+}
+
+TEST_F(break_in_parts, a_segment_without_its_last_part_is_a_hole) {
+  play_parts(std::nullopt);
+  EXPECT_THAT(events_reported(), ::testing::UnorderedElementsAre("start", "firstQuartile"));
+  EXPECT_EQ(deliveries(0), (ad_counts{{"a start", 1}, {"a first_quartile", 1}}));
 }
 
 /// Of those seeds, the number in which two edges that deliver an ad's start at one moment both report it.

@@ -76,6 +76,11 @@ class match_with_ads {
     announce();
   }
 
+  void end_break() {
+    ASSERT_TRUE(ads::end_break(all_, cluster.published()));
+    announce();
+  }
+
   void put_plan(std::string_view plan) {
     model::catalogue choices;
     *choices.mutable_advertising() = all_;
@@ -172,7 +177,7 @@ class match_with_ads {
     return line;
   }
 
-  void begin_break_in_two_parts() {
+  void split_segments_in_two() {
     for (simulated_edge& edge : cluster.edges) {
       edge.feed.in_each_seal.add_parts()->set_size(ad_video().segments[0].size());
       edge.feed.in_each_seal.add_parts()->set_size(ad_video().segments[1].size());
@@ -180,6 +185,10 @@ class match_with_ads {
         return hash.empty() ? share(ad_video().segments[0] + ad_video().segments[1]) : others(hash);
       };
     }
+  }
+
+  void begin_break_in_two_parts() {
+    split_segments_in_two();
     watch(0);
     begin_break();
   }

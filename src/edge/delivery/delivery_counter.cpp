@@ -97,8 +97,16 @@ bool delivery_counter::count_if_whole(const segment_key& key, segment_in_parts& 
     return false;
   }
   seen.expected.reset();
+  part_set from_elsewhere;
+  for (int part = 1; part < closed->sealed.parts_size(); ++part) {
+    from_elsewhere[part] =
+        std::ranges::none_of(seen.runs, [part](const run& each) { return each.sent[part]; });
+  }
   for (std::span<const run> runs = seen.runs; !runs.empty(); runs = runs.subspan(1)) {
-    if (std::cmp_equal(shown_from(runs).count(), closed->sealed.parts_size())) {
+    // An ad is the same at every edge, so another is taken to have sent the earlier parts, as for its
+    // receipt.
+    const part_set shown = shown_from(runs) | (ad_play::of(runs.front().shown) ? from_elsewhere : part_set());
+    if (std::cmp_equal(shown.count(), closed->sealed.parts_size())) {
       count(seen.match->info.id(), key.first, runs.front().shown);
       return true;
     }

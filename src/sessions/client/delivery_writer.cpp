@@ -9,7 +9,8 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis period_ms = 5000;
+constexpr millis usual_period_ms = 5000;
+constexpr millis hurried_period_ms = 20;
 
 wire::batch batch_for(match_id match) {
   wire::batch batch;
@@ -42,6 +43,17 @@ void delivery_writer::add(match_id match, session_id session, impression deliver
     hold_mark(where);
   }
   schedule();
+}
+
+bool delivery_writer::hurry() {
+  hurried_ = true;
+  end_period_at(clock_.now_ms());
+  const auto is_awaited = [](const auto& each) { return !each.second.on_stored.empty(); };
+  return std::ranges::any_of(this_period_, is_awaited) || std::ranges::any_of(last_period_, is_awaited);
+}
+
+millis delivery_writer::period_ms() const {
+  return hurried_ ? hurried_period_ms : usual_period_ms;
 }
 
 void delivery_writer::mark(const place& where, bool unstored) {
@@ -82,14 +94,14 @@ void delivery_writer::release_mark(const place& where) {
 /// write at once, and a viewer's two edges would both find its beacons unsent (beacon_turns.h).
 void delivery_writer::schedule() {
   if (!timer_.pending()) {
-    end_period_at(clock_.now_ms() + period_ms - (writer_ % period_ms));
+    end_period_at(clock_.now_ms() + period_ms() - (writer_ % period_ms()));
   }
 }
 
 /// A period that ends late does not put off the next, which would keep deliveries in memory for longer.
 void delivery_writer::end_period_at(millis at_ms) {
   timer_.once(std::max<millis>(at_ms - clock_.now_ms(), 0), [this, at_ms] {
-    end_period_at(at_ms + period_ms);
+    end_period_at(at_ms + period_ms());
     write_due();
   });
 }

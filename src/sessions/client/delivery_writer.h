@@ -29,6 +29,8 @@ class delivery_writer {
   /// As session_store::expect_delivery.
   [[nodiscard]] std::shared_ptr<void> expect(match_id match, session_id session);
   void add(match_id match, session_id session, impression delivered, std::function<void()> on_stored);
+  /// As edge_sessions::hurry_deliveries.
+  bool hurry();
 
   void hold_mark(const place& where);
   void release_mark(const place& where);
@@ -55,6 +57,7 @@ class delivery_writer {
 
   void mark(const place& where, bool unstored);
   void send_mark(const pending_mark& pending);
+  [[nodiscard]] millis period_ms() const;
   void schedule();
   void end_period_at(millis at_ms);
   void write_due();
@@ -64,6 +67,7 @@ class delivery_writer {
   util::scheduler& clock_;
   quorum_client& quorum_;
   std::uint32_t writer_;
+  bool hurried_ = false;
   std::uint64_t marks_ = 0;
   std::map<place, held_mark> marked_;
   deliveries this_period_;
