@@ -60,9 +60,9 @@ These options were weighed on paper, and only the last was built.
 
 A pair that is over 15 s apart needs a reason to think that one stamp is late, and any evidence against that parts it: a goal or kick in between, a retraction in between, or the late one being the supplier's. We know the supplier only as the source that has sent a period.
 Only periods that are stamped before the report count. Otherwise a desk that sent `half_time` by hand would merge goals that had been apart.
-Where the evidence is mixed we count twice, since an operator can see that and delete one. So a desk that stamps each kick after the next has been taken doubles them.
+Where the evidence is mixed we count twice, since an operator can see that and delete one.
 
-A report that arrives after a retraction is a new incident. The cost is that a supplier which runs behind the desk shows a disallowed goal until its own retraction comes, as it did before any pairing.
+A report that arrives after a retraction is a new incident.
 
 The same tester found faults that were older. A kick that one source sent as a `goal` and the other as a `shootout_kick` counted twice. They now pair, but only after play, so that a penalty which is sent under the wrong type takes no goal away.
 An equaliser that a desk stamped just after the whistle became a kick when the shoot-out began. It now stays a goal if it is alone in that minute.
@@ -70,7 +70,22 @@ An equaliser that a desk stamped just after the whistle became a kick when the s
 **Measured.** The model test makes a match of 16 stoppages and 10 kicks, which two sources miss, mis-stamp and deliver in any order, within the manual's limits. The first fix got 202 of 300 seeds wrong. In 9 the score of play was wrong, in 4 kicks were lost, and nearly all the rest doubled kicks. Goals that the desk puts back were added to the model after that count. This fix gets none of 12,000 seeds wrong.
 On a busy machine, figures took 0.07 ms of processor for 40 goals that were 33 s apart, and 71 ms for a wild feed of 1,000 that were a second apart.
 
-**What remains** has the same events as a true story. Each source may report only one of two like incidents: two yellow cards for one player within 15 s, or two goals within a minute of which the desk's is the second and names no other scorer. They count as one.
+## The matching undid two stories
+
+The tester then found two stories that the first fix had got right.
+
+**A desk that entered each kick 35 s late doubled them,** 6-4 for 3-2, because the other side's kick was stamped between each two reports. Always aligning the sequences would lose real kicks, as the table says.
+But those stamps cannot be true: they put a kick 7 s after the other side's. So stamps are believed until one is impossible. In that passage, goals and kicks then pair across others, and nearness earns nothing. With the squared gap, that is the alignment in order with the most pairs.
+A test plays six kicks, with one miss, at six paces from 20 to 60 s and every fifth second of lag up to 60.
+
+**A supplier's backlog put back a goal that the desk had retracted.** A desk that enters a cancelled goal has seen the retraction and disagrees. A supplier has seen nothing, so its report now joins the cancelled one. The cost is that a desk which retracts a good goal, where it should have deleted its report, cancels the supplier's whichever came first.
+
+## What remains
+
+It has the same events as a true story. Each source may report only one of two like incidents: two yellow cards for one player within 15 s, or two goals within a minute of which the desk's is the second and names no other scorer. They count as one.
+A desk that is two whole kicks late, in a shoot-out whose outcomes repeat, looks like one that began two kicks later, and two kicks too many count.
+If both sources have sent periods, or neither has, we cannot say which is the supplier, and its backlog puts back a retracted goal until its own retraction comes.
+Numbered events name no source, so a goal that is sent by hand into a numbered feed still counts twice.
 An equaliser that is stamped over a minute after the whistle is taken for the first kick. Amending its stamp to when it was scored mends that.
 One more could be mended. If a supplier retracts a goal and then deletes it, the desk's report counts again, because nothing is kept of a deleted one.
 
@@ -80,4 +95,4 @@ One more could be mended. If a supplier retracts a goal and then deletes it, the
 
 No rule can do better. A segment may use only events stamped at or before its own time, so it cannot look ahead to `extra_first`, and up to then the two stories are the same events.
 
-**Tests.** `two_sources.*`, in `tests/overlay/repeated_reports_test.cpp`, and all of `report_pairing_test.cpp`. `close_reports.known_issue_*` and `football.known_issue_the_clock_runs_through_a_break_that_no_event_marks` are expected to fail.
+**Tests.** `two_sources.*`, in `tests/overlay/repeated_reports_test.cpp`, and all of `report_pairing_test.cpp`. The `known_issue_*` tests there, and those in `football_test.cpp` for the numbered feed and the clock, are expected to fail.

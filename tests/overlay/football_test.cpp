@@ -459,6 +459,13 @@ TEST_F(football, goals_after_the_ninety_minutes_are_not_taken_for_kicks) {
   EXPECT_EQ(next()["score"]["home"], 2) << "the feed may not name the periods of extra time";
 }
 
+/// Numbered events name no source, so two goals of one player within a minute are the same events.
+TEST_F(football, known_issue_a_goal_that_is_sent_by_hand_into_a_numbered_feed_counts_twice) {
+  goal("home", "h9");
+  goal("home", "h9", 55'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next()["score"]["home"], 1), "");
+}
+
 /// These are the same events as twelve minutes of added time.
 TEST_F(football, known_issue_the_clock_runs_through_a_break_that_no_event_marks) {
   period("second_half");

@@ -120,6 +120,82 @@ TEST_F(close_reports, no_kicks_pair_across_another) {
   EXPECT_EQ(scoreline(), "0-0 (2-1)");
 }
 
+TEST_F(close_reports, a_stamp_that_is_too_close_to_the_other_sides_kick_or_goal_is_a_late_one) {
+  desk("g", 155, goal_by("h9"));
+  supplier("g1", 100, goal_by("h9"));
+  supplier("g2", 150, goal_by("", "away"));
+  begin_shootout();
+  desk("1", 1135, kick_of("home"));
+  supplier("1", 1100, kick_of("home"));
+  supplier("2", 1128, kick_of("away"));
+  EXPECT_EQ(scoreline(), "1-1 (1-1)");
+}
+
+/// Six kicks, of which the fourth may be missed. A desk enters them all, and the supplier's backlog follows.
+std::string shootout_from_a_late_desk(millis apart_s, millis late_s, bool has_miss) {
+  named_feeds feeds;
+  feeds.period("scouts", "shootout");
+  for (const auto& [source, lag_s] : {std::pair("desk", late_s), std::pair("scouts", millis{0})}) {
+    for (int kick = 0; kick < 6; ++kick) {
+      feeds.send(source, std::to_string(kick),
+                 kick_of(kick % 2 == 0 ? "home" : "away", !has_miss || kick != 3),
+                 -((kick * apart_s) + lag_s) * 1000);
+    }
+  }
+  return feeds.scoreline();
+}
+
+TEST(a_late_desk, has_its_kicks_aligned_with_the_suppliers) {
+  for (const millis apart_s : {20, 28, 33, 40, 45, 60}) {
+    for (millis late_s = 0; late_s <= 60; late_s += 5) {
+      EXPECT_EQ(shootout_from_a_late_desk(apart_s, late_s, true), "0-0 (3-2)") << apart_s << " " << late_s;
+    }
+  }
+}
+
+/// These are the same events as eight kicks, of which each source has six.
+TEST(a_late_desk, known_issue_is_two_kicks_behind_and_all_are_scored) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shootout_from_a_late_desk(28, 56, false), "0-0 (3-3)"), "");
+}
+
+TEST_F(close_reports, kicks_whose_stamps_can_all_be_true_are_not_shifted) {
+  begin_shootout();
+  for (const int kick : {2, 3, 4, 5}) {
+    desk(std::to_string(kick), 1105 + (28 * kick), kick_of(kick % 2 == 0 ? "home" : "away"));
+  }
+  for (const int kick : {0, 1, 2, 3}) {
+    supplier(std::to_string(kick), 1100 + (28 * kick), kick_of(kick % 2 == 0 ? "home" : "away"));
+  }
+  EXPECT_EQ(scoreline(), "0-0 (3-3)");
+}
+
+TEST_F(close_reports, a_suppliers_backlog_does_not_put_back_what_the_desk_retracted) {
+  desk("1", 105, goal_by("h9"));
+  desk("v", 150, retraction_of("1"));
+  supplier("1", 100, goal_by("h9"));
+  EXPECT_EQ(scoreline(), "0-0");
+  supplier("v", 250, retraction_of("1"));
+  EXPECT_EQ(scoreline(), "0-0");
+  EXPECT_EQ(std::ranges::count_if(figures().incidents(), &incident::has_cancels), 1);
+}
+
+TEST_F(close_reports, but_it_joins_the_goal_that_the_desk_sent_in_its_place) {
+  desk("1", 100, goal_by(""));
+  desk("v", 110, retraction_of("1"));
+  desk("2", 104, goal_by(""));
+  supplier("1", 100, goal_by("h9"));
+  EXPECT_EQ(scoreline(), "1-0");
+}
+
+/// Nothing then says which of the two is the supplier.
+TEST_F(close_reports, known_issue_a_backlog_puts_back_the_goal_of_a_desk_that_has_sent_a_period) {
+  desk("p", 10, start_of_period("second_half"));
+  desk("1", 105, goal_by("h9"));
+  desk("v", 150, retraction_of("1"));
+  supplier("1", 100, goal_by("h9"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scoreline(), "0-0"), "");
+}
+
 TEST_F(close_reports, a_suppliers_stamp_is_not_taken_for_a_late_one) {
   supplier("2", 150, goal_by("h4"));
   desk("1", 100, goal_by(""));

@@ -89,17 +89,53 @@ bool agree_on_details(const incident& one, const incident& other, bool is_near) 
          one.off() == other.off() && one.on() == other.on();
 }
 
+/// False only if `report` is known to be a supplier's, and `other` a desk's.
+bool may_be_by_hand(const sourced_report& report, const sourced_report& other) {
+  return !report.is_from_timekeeper || other.is_from_timekeeper;
+}
+
+/// A desk enters only what is not yet on air.
+bool may_be_entered_before(const sourced_report& report, const sourced_report& other) {
+  return report.what->seq() < other.what->seq() && may_be_by_hand(report, other);
+}
+
+/// Whether a desk's goal or kick is stamped when it cannot have happened, since another source has a
+/// different one too close to it and none like it. Sides take kicks in turn, so one side's are twice as far
+/// apart.
+bool has_lagging_stamps(std::span<const sourced_report> passage) {
+  const auto stands = [](const sourced_report& each) {
+    return is_attempt(*each.what) && each.retraction == nullptr;
+  };
+  return std::ranges::any_of(passage, [&](const sourced_report& typed) {
+    bool clashes = false;
+    for (const sourced_report& other : passage) {
+      if (!is_attempt(*other.what) || other.what->source() == typed.what->source()) {
+        continue;
+      }
+      const millis gap_ms = std::abs(other.what->time_ms() - typed.what->time_ms());
+      if (gap_ms <= max_skew_ms && gist_of(other) == gist_of(typed)) {
+        return false;
+      }
+      const bool has_turn_between = typed.is_after_play && other.what->team() == typed.what->team();
+      clashes |= stands(other) && may_be_entered_before(typed, other) &&
+                 gap_ms <= (has_turn_between ? 2 : 1) * max_skew_ms;
+    }
+    return clashes && stands(typed);
+  });
+}
+
 /// Whoever reports an incident that is already cancelled means it to count, unless he reports the same
-/// decision against it too.
+/// decision against it too. That is not so of a supplier, which has not seen what a desk has done.
 bool puts_back(const sourced_report& report, const sourced_report& cancelled) {
-  return cancelled.retraction != nullptr && cancelled.retraction->seq() < report.what->seq() &&
+  return may_be_by_hand(report, cancelled) && cancelled.retraction != nullptr &&
+         cancelled.retraction->seq() < report.what->seq() &&
          (report.retraction == nullptr ||
           std::abs(report.retraction->time_ms() - cancelled.retraction->time_ms()) > max_typing_ms);
 }
 
-/// Whether the last of these may be a desk's late entry of the first. A desk enters what is not yet on air,
-/// and does so before the goal is disallowed or the next goal or kick comes.
-bool may_be_typed_late(std::span<const sourced_report> stretch) {
+/// Whether the last of these may be a desk's late entry of the first. A desk enters a goal before it is
+/// disallowed, and unless it is known to lag, before the next goal or kick comes.
+bool may_be_typed_late(std::span<const sourced_report> stretch, bool lags) {
   const sourced_report& early = stretch.front();
   const sourced_report& late = stretch.back();
   const auto is_between = [&](const incident& each) {
@@ -110,14 +146,15 @@ bool may_be_typed_late(std::span<const sourced_report> stretch) {
                             each.what->source() == late.what->source() || gist_of(each) != gist_of(early);
     return is_attempt(*each.what) && each.retraction == nullptr && is_between(*each.what) && is_another;
   };
-  return late.what->seq() < early.what->seq() && (!late.is_from_timekeeper || early.is_from_timekeeper) &&
+  return may_be_entered_before(late, early) &&
          (early.retraction == nullptr || late.retraction != nullptr || !is_between(*early.retraction)) &&
-         !(is_attempt(*early.what) && std::ranges::any_of(stretch, parts_them));
+         (lags || !is_attempt(*early.what) || std::ranges::none_of(stretch, parts_them));
 }
 
 /// How well the first and last of these fit as one incident, or 0 if they are two. Each term outweighs the
-/// next. The gap is squared so that reports which are otherwise alike pair in order.
-std::int64_t fit_of(std::span<const sourced_report> stretch) {
+/// next. The gap is squared so that reports which are otherwise alike pair in order. Where stamps lag,
+/// nearness earns goals and kicks nothing, so the two sequences are aligned to give the most pairs.
+std::int64_t fit_of(std::span<const sourced_report> stretch, bool lags) {
   const sourced_report& early = stretch.front();
   const sourced_report& late = stretch.back();
   const millis gap_ms = late.what->time_ms() - early.what->time_ms();
@@ -125,23 +162,24 @@ std::int64_t fit_of(std::span<const sourced_report> stretch) {
   const bool happens_once = early.what->type() == incident::substitution;
   if (gap_ms > max_typing_ms || gist_of(early) != gist_of(late) ||
       !agree_on_details(*early.what, *late.what, is_near) || puts_back(early, late) ||
-      puts_back(late, early) || !(is_near || happens_once || may_be_typed_late(stretch))) {
+      puts_back(late, early) || !(is_near || happens_once || may_be_typed_late(stretch, lags))) {
     return 0;
   }
   const auto term = [](bool holds, unsigned bit) {
     return static_cast<std::int64_t>(std::uint64_t{holds ? 1U : 0U} << bit);
   };
-  return term(is_near, 52) + term(true, 46) + term(name_one_player(*early.what, *late.what), 40) +
+  return term(is_near && !(lags && is_attempt(*early.what)), 52) + term(true, 46) +
+         term(name_one_player(*early.what, *late.what), 40) +
          term((early.retraction == nullptr) == (late.retraction == nullptr), 34) - gap_ms * gap_ms;
 }
 
 /// By group: the best fit of `passage[index]` with any report in it.
-matching_row fits_with_groups(std::span<const sourced_report> passage, std::size_t index) {
+matching_row fits_with_groups(std::span<const sourced_report> passage, std::size_t index, bool lags) {
   matching_row fits;
   for (std::size_t other = 0; other < passage.size(); ++other) {
     const auto [first, last] = std::minmax(index, other);
     const std::optional<std::size_t> group = passage[other].group;
-    const std::int64_t fit = group ? fit_of(passage.subspan(first, last - first + 1)) : 0;
+    const std::int64_t fit = group ? fit_of(passage.subspan(first, last - first + 1), lags) : 0;
     if (group && fit > 0) {
       fits[*group] = std::max(fits[*group], fit);
     }
@@ -158,10 +196,11 @@ void group_reports(std::span<sourced_report> passage, std::vector<report_group>&
   if (by_source.size() < 2) {
     return;
   }
+  const bool lags = has_lagging_stamps(passage);
   for (const auto& [source, indexes] : by_source) {
     std::vector<matching_row> rows;
     std::ranges::transform(indexes, std::back_inserter(rows),
-                           [&](std::size_t index) { return fits_with_groups(passage, index); });
+                           [&](std::size_t index) { return fits_with_groups(passage, index, lags); });
     for (const auto& [group, row] : best_matching(rows)) {
       passage[indexes[row]].group = group;
     }
