@@ -17,4 +17,7 @@ With the cluster alone on one core, all six were published in 41 s, and the stat
 
 Each origin that is sent a segment still verifies it. Sharing verdicts would save work only where origins share cores, and a publisher turns to a second origin precisely so as not to wait for the first.
 
-**Tests.** `SlowVerifier.*`. Without the queue, ten tries of one segment all got 503, and had been verified nine times a minute later.
+**The warning went while the lag still grew.** A tester, a model, starved the origins for 50 s, and the status had stopped naming them by 45 s. One verdict in time broke the stretch, and the next late one began a new stretch and so ended the warning at once. Any late verdict now renews a warning. We found that by reading and showed it in a simulation, but did not play the tester's story again, so it may not be the whole cause.
+An origin whose verdicts are all just in time, and which falls behind only with the rest of publishing, is still not named. `SlowQueue.KnownIssue*` is expected to fail.
+
+**Tests.** `SlowVerifier.*` and `SlowQueue.*`. Without the queue, ten tries of one segment all got 503, and had been verified nine times a minute later.

@@ -1,5 +1,6 @@
 // Origins that are short of processor for the video that they must verify.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "origin/three_origins.h"
 #include "pixels/real_video.h"
@@ -61,6 +62,46 @@ TEST_F(SlowVerifier, AnOriginSaysSoWhileItIsSlowerThanTheVideo) {
   ASSERT_EQ(publish(5), 201);
   rig.world.run_for(9000);
   EXPECT_FALSE(origin.verifies_too_slowly());
+}
+
+/// A queue by itself, whose jobs take as long as they are told to.
+class SlowQueue : public ::testing::Test {
+ protected:
+  /// The rest of publishing takes 600 ms, and then the next segment of the backlog comes.
+  void verify(millis takes_ms) {
+    queue.verify(std::to_string(++segments), 2000, [] { return publish_result{}; }, [](const auto&) {});
+    world.run_for(takes_ms);
+    finish();
+    world.run_for(600);
+  }
+
+  testing::fake_world world{1};
+  std::function<void()> finish;
+  verification_queue queue{world[0], [this](const auto& work, auto done) {
+                             work();
+                             finish = std::move(done);
+                           }};
+  int segments = 0;
+};
+
+TEST_F(SlowQueue, StaysBehindThoughSomeVerdictsComeInTime) {
+  for (int count = 0; count < 4; ++count) {
+    verify(2600);
+  }
+  for (int count = 0; count < 20; ++count) {
+    verify(count % 2 == 0 ? 1900 : 2600);
+    ASSERT_TRUE(queue.is_behind()) << count;
+  }
+  world.run_for(10'000);
+  verify(2600);
+  EXPECT_FALSE(queue.is_behind()) << "one late verdict does not bring a warning back";
+}
+
+TEST_F(SlowQueue, KnownIssueOnlyVerifyingAndStoringTogetherAreTooSlow) {
+  for (int count = 0; count < 20; ++count) {
+    verify(1900);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(queue.is_behind()), "");
 }
 
 TEST_F(SlowVerifier, AndBeforeAVeryLongVerificationEnds) {

@@ -46,7 +46,10 @@ std::optional<verification_queue::stretch> verification_queue::extended(std::opt
   if (clock_.now_ms() - job.asked_ms <= job.allowed_ms) {
     return late;
   }
-  const bool follows = late && job.asked_ms <= late->ended_ms + job.allowed_ms;
+  // While the warning lasts, any late job renews it. A few that are in time do not work off the backlog.
+  const bool has_warned = late && late->ended_ms - late->began_ms >= behind_after_ms;
+  const bool follows =
+      late && job.asked_ms <= late->ended_ms + (has_warned ? behind_after_ms : job.allowed_ms);
   return stretch{follows ? std::min(late->began_ms, job.asked_ms) : job.asked_ms, clock_.now_ms()};
 }
 
