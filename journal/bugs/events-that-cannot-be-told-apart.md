@@ -76,7 +76,8 @@ The tester then found two stories that the first fix had got right.
 
 **A desk that entered each kick 35 s late doubled them,** 6-4 for 3-2, because the other side's kick was stamped between each two reports. Always aligning the sequences would lose real kicks, as the table says.
 But those stamps cannot be true: they put a kick 7 s after the other side's. So stamps are believed until one is impossible. In that passage, goals and kicks then pair across others, and nearness earns nothing. With the squared gap, that is the alignment in order with the most pairs.
-A test plays six kicks, with one miss, at six paces from 20 to 60 s and every fifth second of lag up to 60.
+A test plays six kicks, with one miss, at six paces from 20 to 60 s and every fifth second of lag up to 60. The matching alone got 28 of those 78 wrong, and this gets none.
+The cost, which we reasoned and did not measure, is that one impossible stamp among true ones can pair two real kicks if each source has missed some.
 
 **A supplier's backlog put back a goal that the desk had retracted.** A desk that enters a cancelled goal has seen the retraction and disagrees. A supplier has seen nothing, so its report now joins the cancelled one. The cost is that a desk which retracts a good goal, where it should have deleted its report, cancels the supplier's whichever came first.
 
