@@ -3,8 +3,10 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <iostream>
+#include <set>
 
 #include "many_edges/story.h"
 #include "support/seeds.h"
@@ -16,7 +18,7 @@ namespace {
 std::string changes_to_story() {
   const char* text = std::getenv("TOUCHLINE_STORY");  // NOLINT(concurrency-mt-unsafe): there is one thread
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  return text != nullptr ? text : "sites=6 machines=2 viewers=20 packets=400";
+  return text != nullptr ? text : "sites=6 machines=2 viewers=12 packets=600";
 #else
   return text != nullptr ? text : "";
 #endif
@@ -37,8 +39,18 @@ void change(story& told, const std::string& name, const std::string& value) {
   changes.at(name)();
 }
 
-/// It shows which goals are met, and must give no wrong answer.
-void expect_goals(story told) {
+void expect_goal(const goal& judged, bool is_known_issue) {
+  SCOPED_TRACE(judged.name);
+  if (is_known_issue) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(judged.worst, judged.allowed), "");
+  } else {
+    EXPECT_LE(judged.worst, judged.allowed);
+  }
+}
+
+/// The goals are asserted of a test's own story and first seed. Any other only shows which it misses, and must
+/// still give no wrong answer.
+void expect_goals(story told, const std::set<std::string>& known_issues) {
   const std::string changes = changes_to_story();
   for (const absl::string_view each : absl::StrSplit(changes, ' ', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> setting = absl::StrSplit(each, '=');
@@ -52,6 +64,9 @@ void expect_goals(story told) {
     for (const goal& each : found.goals) {
       std::cout << fmt::format("seed {} {:6} {}: {:.2f}, and at most {} is allowed\n", seed,
                                each.met() ? "meets" : "MISSES", each.name, each.worst, each.allowed);
+      if (changes.empty() && seed == 1) {
+        expect_goal(each, known_issues.contains(each.name));
+      }
     }
   }
 }
@@ -60,15 +75,15 @@ constexpr network_shape two_hundred{.sites = 20, .machines = 10, .packets_per_s 
 constexpr network_shape two_dozen{.sites = 8, .machines = 3, .packets_per_s = 1800};
 
 TEST(many_edges, two_hundred_do_constant_work) {
-  expect_goals({.shape = two_hundred, .viewers = 30, .faults = {"stop"}});
+  expect_goals({.shape = two_hundred, .viewers = 30, .faults = {"stop"}}, {});
 }
 
 TEST(many_edges, full_ones_ride_out_stops_and_a_crowd) {
-  expect_goals({.shape = two_dozen, .viewers = 250, .faults = {"stop", "double"}});
+  expect_goals({.shape = two_dozen, .viewers = 250, .faults = {"stop", "double"}}, {"calm messages", "rise of messages in a fault", "seconds until on time"});
 }
 
 TEST(many_edges, viewers_come_back_after_a_cut_between_nodes) {
-  expect_goals({.shape = two_dozen, .viewers = 250, .faults = {"cut"}});
+  expect_goals({.shape = two_dozen, .viewers = 250, .faults = {"cut"}}, {"calm messages", "rise of messages in a fault", "seconds until on time", "rise of messages a minute later"});
 }
 
 }  // namespace
