@@ -67,8 +67,56 @@ These show what 24 edges cannot. The mesh dials 30 to 91 times a second, against
 As at full size, the ratchet turns before any fault: health messages rose from 80 to 100 in the calm, after a few edges had briefly filled their queues.
 No answer was wrong in any of them. Given packets again, the network that had lost two sites counted its 116,522 impressions exactly.
 
+With 100 viewers an edge and 1,200 packets, the stop brought 54 asks and 0.6 moves a second, 59 dials, and a limit of 38 where it had been 123.
+
+## What each change gained
+
+Each column adds to the one before it. These are single runs of seed 1, in which a fifth of the processes stop for 4 s. A run that has half of its viewers overdue 16 s after the fault counts as collapsed.
+
+| | 0.7.0 | Panic, kept links, bundles and relays' budgets | Searches' budgets, firm limits, the door and players' budget | Fixed peers, gateways and rounds on keepalives |
+|---|---|---|---|---|
+| **24 edges with 250 viewers, at 1,800 packets** | | | | |
+| Calm messages | 385 | 282 | 272 | 171 |
+| Of those: health, ledger, composites | 90, 127, 110 | 94, 128, 1 | 88, 125, 1 | 40, 73, 1 |
+| Segments sent 10 to 16 s after | 22% | 11% | 72% | 99% |
+| Plain then | 11% | 0.7% | 0 | 0 |
+| Messages then | 397 | 527 | 848 | 180 |
+| Mesh dials then | 12 | 0.2 | 0 | 0 |
+| Asks in the first 10 s after | 39 | 19 | 0.5 | 2.9 |
+| Outcome | Collapsed | Collapsed | Collapsed | 0.1% late by then |
+| **200 edges with 30 viewers, at 650 packets** | | | | |
+| Calm messages | 233 | 201 | 210 | 122 |
+| Messages in the first 10 s after | 581 | | 526 | 149 |
+| The most links | 106 | | 124 | 81 |
+| Outcome | Collapsed | | Collapsed | On time within 10 s |
+| Two sites and an origin are silent for 30 s | Collapsed 10 s into it | Collapsed 20 s into it, as shards moved | | None late, with seed 3 |
+
+Each step removed its own loop: dials, then asks, and then the ratchet. **None of them ended the collapse until the last,** since the packets that one saved went to the loops that were left.
+We did not run the last step without the others, so this does not show that it would have been enough.
+
+## What still feeds on itself
+
+- **Stock players on a host with little room.** At 1,600 packets, of which the calm load needs 60%, the stop left them late for over a minute. After a cut between nodes at 1,800 it took 25 s, and at 2,400 under 10 s.
+  An ignored SYN costs such a player its 800 ms, and it then tries its next URL. So about 20 viewers a second arrive at each edge, and each needs a place and a lease. The send window falls from 1,900 KB to under 200, and holds the answers of some who did get in until they hang up too.
+- **A cut between nodes makes every viewer hang up.** Each edge thinks that it alone is cut off, and answers 503, although it is in panic.
+- **Stock players never go home,** so their rounds go on passing through gateways. A minute after the stop, the ledger of 200 edges still sent 62 messages where it had sent 46.
+- **Joins have no budget.** They bring calls of their own: with 16 joins a second an edge, the ledger sends about 210 messages. A crowd that does not fit brings 20 to 25 asks a second.
+- **Links after a lost site.** While shards move away and back, the busiest edge has both sets of peers: 97 links, and 102 when a tenth of the hosts then froze.
+
+These guesses at the first of those were wrong, or not enough. Each is one run.
+
+| Tried | Result |
+|---|---|
+| Seats ignore the estimated rate of the link | No change after the cut |
+| That, and the send window is always open | After the cut, an early build recovered in 36 s, where it had not. On the later one it did nothing for the stop at 1,600. |
+| Stock players' repeated POSTs keep a budget | No change |
+| Playlists get no 503 during a panic | No change |
+| The door lets in 0.08 dials a second for each viewer, and not 0.2 | On time within 10 s with seed 2, and still late with seed 5. No quicker after the cut. |
+
+Sends to the node itself count as messages, here and in the metric: about 10 to 14 a second in the calm.
+
 ## What it costs
 
-A simulated second of 200 edges takes about a second of one core, and 24 edges with 250 viewers take 0.35 s, on a machine that was running much else. The profile is flat, and mostly misses of the cache.
+A simulated second of 200 edges takes 1 to 2 s of one core, and 24 edges with 250 viewers take 0.35 to 0.7 s, on a machine that was running much else. The profile is flat, and mostly misses of the cache.
 Keeping the world's events by the millisecond took 23 s down to 20, and huge pages and a larger cache in the allocator took that to 14.
 So 1,000 edges with 1,200 viewers each are out of reach: CI has many edges with few viewers, and few edges with many.

@@ -92,3 +92,16 @@ A second run of 1,000 edges had 3,000 viewers of encrypted 180p with bands, pack
 Its totals were exact. It found 342 overlays past a sponsor's cap, which five edges showed as well. Most were the judge's, which counted a segment again when it was watched again.
 
 What does grow with the network showed only on many hosts: [the chance that one host stalls](bugs/one-stalled-host-stopped-every-join.md).
+
+## Counting messages through a freeze
+
+`bench/scale/mesh_traffic.py` plays two thirds stock players on 40 sites of 25, and stops 50 edges for 4 s so that others get foreign shards. Rates are of what the mean edge sent.
+
+Release 0.7.0 had 30 viewers an edge, on 32 vCPUs that compilers were also using. **That was too many: it had collapsed before the freeze,** with the edges on 17 to 24 cores, and sent 0.6 to 5 of the 15 segments a second that were wanted.
+So this run shows what 0.7.0 does when it is starved, and has no calm figure.
+
+| 0.7.0, starved | Messages | Health | Ledger | Placement | Links: the median, and the most |
+|---|---|---|---|---|---|
+| Before the freeze | 257 | 169 | 62 | 1 | 86, 151 |
+| The 37 s from the freeze | 250 | 129 | 90 | 10 | 221, 437 |
+| The next 110 s | 448 | 252 | 137 | 28 | 219, 358 |
