@@ -96,11 +96,12 @@ We did not run the last step without the others, so this does not show that it w
 
 ## What still feeds on itself
 
-- **Stock players on a host with little room.** At 1,600 packets, of which the calm load needs 60%, the stop left them late for over a minute. After a cut between nodes at 1,800 it took 25 s, and at 2,400 under 10 s.
+- **Stock players on a host with little room.** At 1,600 packets, of which the calm load needs 60%, the stop left them late for over a minute. After a cut between nodes at 1,800 it took 25 to 33 s, and at 2,400 under 10 s.
   An ignored SYN costs such a player its 800 ms, and it then tries its next URL. So about 20 viewers a second arrive at each edge, and each needs a place and a lease. The send window falls from 1,900 KB to under 200, and holds the answers of some who did get in until they hang up too.
 - **A cut between nodes makes every viewer hang up.** Each edge thinks that it alone is cut off, and answers 503, although it is in panic.
 - **Stock players never go home,** so their rounds go on passing through gateways. A minute after the stop, the ledger of 200 edges still sent 62 messages where it had sent 46.
-- **Joins have no budget.** They bring calls of their own: with 16 joins a second an edge, the ledger sends about 210 messages. A crowd that does not fit brings 20 to 25 asks a second.
+- **Twice the load can start the same storm.** Offered to 24 edges at 1,800 packets, 16 s after the stop, it left 77% of the admitted viewers overdue, and 55% still 16 s later. An earlier build took the crowd with none late, with no stop before it.
+- **Joins have no budget.** They bring calls of their own: with 16 joins a second at each edge, the ledger sends about 210 messages. A crowd that does not fit brings 20 to 25 asks a second.
 - **Links after a lost site.** While shards move away and back, the busiest edge has both sets of peers: 97 links, and 102 when a tenth of the hosts then froze.
 
 These guesses at the first of those were wrong, or not enough. Each is one run.
