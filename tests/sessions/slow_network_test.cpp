@@ -102,14 +102,29 @@ TEST_P(ALateFlush, CompletesNoWriteThatAReplicaHasSinceForgotten) {
   cluster.start(replicas[1]);
   ASSERT_LT(world.run_until([&] { return at(replicas[1]).ready(); }, 2000), 2000);
   world.heal();
-  world.filter = [this](node_id from, node_id to, rpc::channel, std::string_view bytes) {
+  // Only further copies of the receipt are lost. A roll call may share its envelope with any other round.
+  sessions::node_set called;
+  world.filter = [&](node_id from, node_id to, rpc::channel, std::string_view bytes) {
     sessions::wire::envelope sent;
-    sent.ParseFromString(std::string(bytes));
-    const bool writes = std::ranges::any_of(sent.requests(), &sessions::wire::request::has_merge);
-    return from != home || to == home || !writes;
+    if (from != home || to == home || !sent.ParseFromString(std::string(bytes))) {
+      return true;
+    }
+    if (std::ranges::any_of(sent.requests(), [](const auto& each) { return each.merge().from_viewers(); })) {
+      return false;
+    }
+    if (std::ranges::any_of(sent.requests(), [this](const auto& each) {
+          return each.has_roll_call() && each.shard() == viewer.session.shard;
+        })) {
+      sessions::include(called, to);
+    }
+    return true;
   };
   world.run_for(8000);
   EXPECT_TRUE(take_confirmed(home, lease).empty()) << "a forgotten flush counted";
+  if (GetParam()) {
+    EXPECT_TRUE(sessions::holds(called, replicas[1]) && sessions::holds(called, replicas[2]))
+        << "the history no longer reaches a roll call";
+  }
 }
 
 }  // namespace
