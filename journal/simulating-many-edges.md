@@ -94,6 +94,8 @@ Each column adds to the one before it. These are single runs of seed 1, in which
 Each step removed its own loop: dials, then asks, and then the ratchet. **None of them ended the collapse until the last,** since the packets that one saved went to the loops that were left.
 We did not run the last step without the others, so this does not show that it would have been enough.
 
+With unlimited packets, 24 edges with 1,200 viewers each sent 170 to 193 messages a second once they had settled, which is about what they send with 250. While 75 viewers a second joined each, they sent 820.
+
 ## What still feeds on itself
 
 - **Stock players on a host with little room.** At 1,600 packets, of which the calm load needs 60%, the stop left them late for over a minute. After a cut between nodes at 1,800 it took 25 to 33 s, and at 2,400 under 10 s.

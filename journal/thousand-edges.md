@@ -105,3 +105,14 @@ So this run shows what 0.7.0 does when it is starved, and has no calm figure.
 | Before the freeze | 257 | 169 | 62 | 1 | 86, 151 |
 | The 37 s from the freeze | 250 | 129 | 90 | 10 | 221, 437 |
 | The next 110 s | 448 | 252 | 137 | 28 | 219, 358 |
+
+With fixed peers, gateways and bundles (7c22ebdd), it had 10 viewers an edge, which took 23 or 24 cores. **The audiences differ, so the two runs are not a like-for-like comparison.**
+Every wanted segment was sent. One was late and 11 were plain, and viewers moved 681 times. The run was ended before the audit of its totals.
+
+| 7c22ebdd | Messages | Health | Ledger | Composites | Feed | Links: the median, and the most |
+|---|---|---|---|---|---|---|
+| Before the freeze | 101 | 40 | 33 | 3.5 | 25 | 48, 77 |
+| The 15 s from the freeze | 104 | 39 | 36 | 3.7 | 25 | 31, 65 |
+| A minute later | 104 | 40 | 35 | 4.1 | 25 | 29, 63 |
+
+So few viewers say little of a full edge. [In the simulation](simulating-many-edges.md#what-each-change-gained), 1,200 viewers an edge take the ledger to about 73 messages, which would make about 150 here.
