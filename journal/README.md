@@ -34,6 +34,10 @@ Each bug has [an entry of its own](bugs/README.md).
 | [planned-rates](planned-rates.md) | What a viewer reserves of the link | |
 | [two-sites-lost](two-sites-lost.md) | Two sites of five, lost on full links | |
 | [seats](seats.md) | Who stays on time when an edge has too many viewers | |
+| [panic](panic.md) | When many peers look slow, an edge believes none of it | |
+| [budget-for-moves](budget-for-moves.md) | A budget for searches and moves, and no eviction on a guess | |
+| [door](door.md) | The edge's door | |
+| [room-to-reconnect](room-to-reconnect.md) | Why 1,000 edges admitted only 867,000 | |
 
 ## Delivery and speed
 
@@ -63,6 +67,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [eight-fallbacks](eight-fallbacks.md) | A lost edge's viewers land on eight edges, and not on four | |
 | [http2](http2.md) | HTTP/2 is a second transport under the same exchange | |
 | [hd-beside-other-servers](hd-beside-other-servers.md) | HD beside other servers, on an idle machine | |
+| [less-for-each-loop](less-for-each-loop.md) | Less for each loop to do: one system call fewer, and another allocator | |
+| [loops](loops.md) | An edge is to have a loop on each core, and these are the parts that it stands on | |
 
 ## Scale and the mesh
 
@@ -84,6 +90,12 @@ Each bug has [an entry of its own](bugs/README.md).
 | [many-matches](many-matches.md) | Many matches share their writes and reads of etcd | |
 | [hd-and-dense-edges-over-a-network](hd-and-dense-edges-over-a-network.md) | HD, and ten times the viewers an edge, across a network | |
 | [the-whole-final](the-whole-final.md) | The whole final, HD and dense edges, asked again | |
+| [full-size-on-0.7.0](full-size-on-0.7.0.md) | The whole final on 0.7.0: where the time went | |
+| [why-it-collapsed](why-it-collapsed.md) | Why the whole final collapsed on 0.7.0 | |
+| [constant-work](constant-work.md) | An edge's keepalives and rounds do not grow with who is watching | |
+| [slow-links](slow-links.md) | Slow is not dead | |
+| [composite-bundles](composite-bundles.md) | Composites by standing order | |
+| [relay-budgets](relay-budgets.md) | Budgets for relays | |
 
 ## Players
 
@@ -98,6 +110,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [module-adaptation](module-adaptation.md) | The player module adapts to its line | |
 | [dash](dash.md) | DASH from the same segments | |
 | [subtitles](subtitles.md) | Subtitles are cues in the seal | |
+| [players-budget](players-budget.md) | Players keep a budget | |
 
 ## Sessions and impressions
 
@@ -123,6 +136,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [ad-breaks](ad-breaks.md) | Personal ad breaks with no discontinuity | |
 | [rehearsing-a-break](rehearsing-a-break.md) | Rehearsing an ad break | |
 | [ad-decisions](ad-decisions.md) | Agreeing on a session's ads | |
+| [ads-from-the-stored-set](ads-from-the-stored-set.md) | Counting ads from the stored set | |
 
 ## Publishing
 
@@ -177,11 +191,12 @@ Each bug has [an entry of its own](bugs/README.md).
 | [changing-origins](changing-origins.md) | Adding, moving and removing origins | |
 | [enrolment](enrolment.md) | Edges that join by themselves | |
 | [one-viewers-complaint](one-viewers-complaint.md) | Looking into one viewer's complaint | |
-| [feature-floor](feature-floor.md) | A stored floor of features | |
+| [feature-floor](feature-floor.md) | A stored floor of features | By [protocol-number](protocol-number.md) |
 | [witnesses](witnesses.md) | Witnesses of a disk that has gone back in time | |
 | [upgrades-to-0.7.0](upgrades-to-0.7.0.md) | Upgrading 0.5.0 and 0.6.0 with viewers | |
-| [which-segments-a-session-has-had](which-segments-a-session-has-had.md) | How edges know that an ad was played from its start | |
+| [which-segments-a-session-has-had](which-segments-a-session-has-had.md) | How edges know that an ad was played from its start | By [ads-from-the-stored-set](ads-from-the-stored-set.md) |
 | [lasting-decisions](lasting-decisions.md) | Erasures and removals last as revocations do | |
+| [protocol-number](protocol-number.md) | One number for the protocol | |
 
 ## Testing and measuring
 
@@ -209,3 +224,5 @@ Each bug has [an entry of its own](bugs/README.md).
 | [fourth-release-figures](fourth-release-figures.md) | The figures of 0.4.0, and of 0.6.0 in the making | By [docs/performance.md](../docs/performance.md) |
 | [hd-benchmark](hd-benchmark.md) | Benchmarking HD | |
 | [full-length-match](full-length-match.md) | A full-length match | |
+| [simulating-many-edges](simulating-many-edges.md) | Simulating hundreds of edges that are short of packets | |
+| [rehearsing-at-full-size](rehearsing-at-full-size.md) | A rehearsal that survives what it measures | |

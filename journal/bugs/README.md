@@ -13,8 +13,10 @@ An entry that is not marked open may still end with a part that remains.
 | [a-starved-feed-failed-the-modules-test](a-starved-feed-failed-the-modules-test.md) | A starved feed failed the test of the module's lateness |  |
 | [absent-edge-blocked-features](absent-edge-blocked-features.md) | One absent edge blocked blackouts, protected matches and named events |  |
 | [ad-decisions-turned-a-lost-site-into-an-outage](ad-decisions-turned-a-lost-site-into-an-outage.md) | With an ad server, one lost site took down the rest |  |
+| [ad-events-counted-without-a-start](ad-events-counted-without-a-start.md) | An ad's events were billed to a viewer who never saw it begin |  |
 | [ad-garbled-after-a-change-of-edge](ad-garbled-after-a-change-of-edge.md) | An ad was garbled after a change of edge | Partly open |
 | [ad-server-heard-of-ad-free-members](ad-server-heard-of-ad-free-members.md) | An ad server was asked about ad-free members |  |
+| [ad-servers-saw-the-balancer](ad-servers-saw-the-balancer.md) | Ad servers saw the balancer's address, and their gzip counted as no ad |  |
 | [ad-was-void-after-a-pause](ad-was-void-after-a-pause.md) | An ad that was shown whole was void after a change of edge and a pause |  |
 | [ad-was-void-at-several-edges](ad-was-void-at-several-edges.md) | An ad was void when a buffer was filled at several edges |  |
 | [add-and-remove-waited-for-each-other](add-and-remove-waited-for-each-other.md) | After a region was lost during a replacement, `add` and `remove` waited for each other |  |
@@ -50,6 +52,7 @@ An entry that is not marked open may still end with a part that remains.
 | [backup-was-complete-without-lost-impressions](backup-was-complete-without-lost-impressions.md) | A backup was "complete" while the status listed lost impressions |  |
 | [balancer-passed-on-a-refusal](balancer-passed-on-a-refusal.md) | HAProxy passed a full edge's refusal on to players who were watching |  |
 | [bands-wait-for-a-long-segment](bands-wait-for-a-long-segment.md) | In parts, a segment of over 2 s showed the old bands for more than 4 s |  |
+| [beacons-after-a-cut-a-move-or-a-stop](beacons-after-a-cut-a-move-or-a-stop.md) | Beacons were wrong after a break was cut short, a change of edge, or SIGTERM | Partly open |
 | [beacons-can-be-lost-or-repeated](beacons-can-be-lost-or-repeated.md) | Open: an ad's beacons can be lost or repeated | Partly open |
 | [blackout-missed-by-a-cut-off-edge](blackout-missed-by-a-cut-off-edge.md) | An edge that had missed a blackout sent old video |  |
 | [browsers-playlists-were-short](browsers-playlists-were-short.md) | Browsers started with a playlist of two target durations |  |
@@ -100,6 +103,7 @@ An entry that is not marked open may still end with a part that remains.
 | [dead-edge-claimed-the-cdns-segments](dead-edge-claimed-the-cdns-segments.md) | An ad's tail earned after its start had come from the CDN |  |
 | [dead-link-holds-ingest](dead-link-holds-ingest.md) | A source whose link died held `touchline ingest` for good |  |
 | [default-port-had-no-standby](default-port-had-no-standby.md) | An edge on port 443 got no standby alarm |  |
+| [defaults-that-clients-and-kernels-undid](defaults-that-clients-and-kernels-undid.md) | Some defaults of connections did not do what we thought |  |
 | [deleted-break-blocked-later-cues](deleted-break-blocked-later-cues.md) | A break that was ended by hand blocked later cues |  |
 | [deleted-match-hid-anothers-blob](deleted-match-hid-anothers-blob.md) | A deleted match hid another's init or logo |  |
 | [deleted-video-stayed-on-disk](deleted-video-stayed-on-disk.md) | A deleted match's video stayed on the disks |  |
@@ -134,10 +138,12 @@ An entry that is not marked open may still end with a part that remains.
 | [edge-without-a-font-drew-other-pixels](edge-without-a-font-drew-other-pixels.md) | An edge that lacked some fonts passed its check, and drew other pixels |  |
 | [edges-called-themselves-slow-with-nobody-late](edges-called-themselves-slow-with-nobody-late.md) | Edges called themselves slow with nobody late |  |
 | [empty-fragment-reordered-tracks](empty-fragment-reordered-tracks.md) | A fragment with no samples changed the order of a segment's tracks |  |
+| [empty-page-stopped-a-deletion](empty-page-stopped-a-deletion.md) | A deleted match stayed in the bucket |  |
 | [empty-parameter-set-was-read](empty-parameter-set-was-read.md) | A slate read past an empty parameter set |  |
 | [empty-stores-list-undid-an-erasure](empty-stores-list-undid-an-erasure.md) | A restore undid an erasure if the new hosts had been started first |  |
 | [ended-session-lost-its-last-deliveries](ended-session-lost-its-last-deliveries.md) | An ended session lost its last deliveries, and `delivered` did not say so | Partly open |
 | [ends-of-a-recording](ends-of-a-recording.md) | `touchline ingest` published other ends of a recording than the right ones |  |
+| [epoch-at-10-mhz-and-unknown-codecs](epoch-at-10-mhz-and-unknown-codecs.md) | Two ordinary encoders' streams did not play in some players |  |
 | [erased-member-counts-as-several](erased-member-counts-as-several.md) | Open: a report counts each session of an erased member as a member | Partly open |
 | [erased-member-locked-out-by-a-clock](erased-member-locked-out-by-a-clock.md) | A member who was erased while the clocks were ahead could not join again |  |
 | [erased-session-has-the-first-language](erased-session-has-the-first-language.md) | An erased session was reported under the wrong language |  |
@@ -244,6 +250,7 @@ An entry that is not marked open may still end with a part that remains.
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
 | [late-start-of-a-track](late-start-of-a-track.md) | Sound that started over 1.5 s from its picture was dropped for the whole match |  |
 | [late-subtitle-moved-the-others](late-subtitle-moved-the-others.md) | One late subtitle moved those that came in time |  |
+| [late-when-a-second-site-is-lost](late-when-a-second-site-is-lost.md) | A few segments are late when a second site is lost | Open |
 | [lease-wait-cost-a-stock-player-its-turn](lease-wait-cost-a-stock-player-its-turn.md) | A wait for its lease cost a stock player its turn |  |
 | [leave-cut-off-stock-players](leave-cut-off-stock-players.md) | `leave` said "safe to stop", and cut off the players that had not moved |  |
 | [leavers-looked-like-a-cut](leavers-looked-like-a-cut.md) | When two sites' last viewers left, a third refused joins as if it were cut off |  |
@@ -323,7 +330,7 @@ An entry that is not marked open may still end with a part that remains.
 | [new-store-forgot-the-origins](new-store-forgot-the-origins.md) | After `recover empty`, edges dialled only origins that had been retired |  |
 | [new-store-left-joined-edges-out](new-store-left-joined-edges-out.md) | After `recover empty`, edges that had joined by token served nobody, and the status was "ok" |  |
 | [next-break-erased-the-pod](next-break-erased-the-pod.md) | Announcing the next break erased the pod of viewers who were still in the last | Partly open |
-| [next-edge-cut-into-an-ad](next-edge-cut-into-an-ad.md) | A viewer who had the match for an ad's start was cut into it at the next edge | Partly open |
+| [next-edge-cut-into-an-ad](next-edge-cut-into-an-ad.md) | A viewer who had the match for an ad's start was cut into it at the next edge |  |
 | [nginx-gave-up-on-every-edge](nginx-gave-up-on-every-edge.md) | After edges restarted in turn, nginx answered 502 while all were healthy |  |
 | [nginx-listed-removed-edges](nginx-listed-removed-edges.md) | nginx went on asking edges that had been removed |  |
 | [nginx-trusted-one-edge](nginx-trusted-one-edge.md) | With a certificate for each edge, nginx trusted one of them or none |  |
@@ -337,7 +344,7 @@ An entry that is not marked open may still end with a part that remains.
 | [old-edge-served-in-the-clear](old-edge-served-in-the-clear.md) | An edge of 0.5.0 served a protected match in the clear |  |
 | [old-edges-word-overlays-otherwise](old-edges-word-overlays-otherwise.md) | During an upgrade, an edge of 0.5.0 makes other overlays |  |
 | [old-full-list-shut-members-out-again](old-full-list-shut-members-out-again.md) | Restoring a backup of 0.5.0 shut out members who had been let back in | Partly open |
-| [old-hosts-spoke-for-moved-edges](old-hosts-spoke-for-moved-edges.md) | The old hosts of moved edges spoke for the real ones | Partly open |
+| [old-hosts-spoke-for-moved-edges](old-hosts-spoke-for-moved-edges.md) | The old hosts of moved edges spoke for the real ones |  |
 | [old-match-retired-its-namesake](old-match-retired-its-namesake.md) | Work meant for a deleted match was done to a later match of the same name |  |
 | [old-origin-stored-changes](old-origin-stored-changes.md) | An origin of an earlier release could change matches after the upgrade |  |
 | [old-pause-excused-a-held-up-segment](old-pause-excused-a-held-up-segment.md) | After one earlier pause, a held-up segment was not withdrawn |  |
@@ -360,6 +367,7 @@ An entry that is not marked open may still end with a part that remains.
 | [one-of-two-replicas-lost-its-delivery-mark](one-of-two-replicas-lost-its-delivery-mark.md) | With two edges, `delivered` was short and did not say so |  |
 | [one-player-looked-shared](one-player-looked-shared.md) | One player was taken for several screens |  |
 | [one-revoke-spoiled-the-operators-list](one-revoke-spoiled-the-operators-list.md) | One `revoke` spoiled the operator's list for good |  |
+| [one-seeking-screen-is-held](one-seeking-screen-is-held.md) | One screen that keeps seeking is now and then taken for several | Open |
 | [one-slow-burst-kept-joins-out](one-slow-burst-kept-joins-out.md) | One slow burst elsewhere made an edge with a full link say that no site had room |  |
 | [one-squeezed-site-held-back-the-others](one-squeezed-site-held-back-the-others.md) | One squeezed site held back joins at sites that had room |  |
 | [one-stalled-host-stopped-every-join](one-stalled-host-stopped-every-join.md) | One stalled host made every edge refuse joins |  |
@@ -383,6 +391,7 @@ An entry that is not marked open may still end with a part that remains.
 | [passing-players-kept-their-seats](passing-players-kept-their-seats.md) | Players that had gone on kept a place and a seat at each edge that they had tried |  |
 | [pause-in-mpeg-ts-closed-up](pause-in-mpeg-ts-closed-up.md) | A pause in a live MPEG-TS source was closed up, not filled |  |
 | [pause-outlasted-metadata](pause-outlasted-metadata.md) | After a pause of 200 segments the module counted nothing more |  |
+| [paused-viewers-kept-old-video](paused-viewers-kept-old-video.md) | Paused viewers kept video that was out of date, and changes were slow to show | Partly open |
 | [plain-with-time-to-spare](plain-with-time-to-spare.md) | Edges sent plain overlays with time to spare |  |
 | [players-dialled-without-need](players-dialled-without-need.md) | A lost site made Touchline's own players dial without need |  |
 | [players-of-parts-missed-subtitles](players-of-parts-missed-subtitles.md) | Stock players of a match in parts missed subtitles, or showed only their ends | Open |
@@ -403,6 +412,7 @@ An entry that is not marked open may still end with a part that remains.
 | [rebuilt-index-disowned-pages](rebuilt-index-disowned-pages.md) | A rebuilt index disowned pages that came back |  |
 | [receipts-part-is-a-guess](receipts-part-is-a-guess.md) | In parts, a segment that ended early earned nothing | Partly open |
 | [recover-took-any-folder](recover-took-any-folder.md) | `recover` took a folder that was no member's, and said that it had worked |  |
+| [recovered-disk-still-said-emptied](recovered-disk-still-said-emptied.md) | A recovered disk still said that it was emptied |  |
 | [recovery-waited-for-an-absent-machine](recovery-waited-for-an-absent-machine.md) | Shards waited for a machine that would never come, and `remove` could not excuse it |  |
 | [redirect-taken-for-stored](redirect-taken-for-stored.md) | A bucket's redirect was taken for "stored" |  |
 | [redirected-to-a-silent-edge](redirected-to-a-silent-edge.md) | A full edge redirected stock players to a site that had just gone silent |  |
@@ -490,6 +500,7 @@ An entry that is not marked open may still end with a part that remains.
 | [retracted-card-made-an-own-goal](retracted-card-made-an-own-goal.md) | A retracted card still decided its player's side, so his goal was shown as an own goal |  |
 | [retracted-kick-hid-the-clock](retracted-kick-hid-the-clock.md) | A retracted shoot-out kick took the clock off air |  |
 | [retried-requests-were-not-sent-to-the-cdn](retried-requests-were-not-sent-to-the-cdn.md) | Viewers who had been told to ask again were not sent to the CDN |  |
+| [retries-repeated-the-verification](retries-repeated-the-verification.md) | Origins that were short of processor never published, and were called healthy | Partly open |
 | [returned-edge-gave-away-the-reserve](returned-edge-gave-away-the-reserve.md) | A rolling restart used up the room for a lost site |  |
 | [returned-edge-took-a-shared-link-for-empty](returned-edge-took-a-shared-link-for-empty.md) | An edge that came back took a full shared link for an empty one |  |
 | [returned-edge-was-taken-for-silent](returned-edge-was-taken-for-silent.md) | An edge that had come back was taken for silent by the first who needed it |  |
@@ -504,10 +515,11 @@ An entry that is not marked open may still end with a part that remains.
 | [rewatching-a-break-changed-its-counts](rewatching-a-break-changed-its-counts.md) | Watching a break again changed its counts |  |
 | [rewatching-abroad-moved-impressions](rewatching-abroad-moved-impressions.md) | Watching again from another country moved confirmed impressions |  |
 | [rewinders-sent-live-viewers-to-the-cdn](rewinders-sent-live-viewers-to-the-cdn.md) | Viewers who went back cost live viewers their overlays |  |
-| [rewound-ad-is-cut-after-its-start](rewound-ad-is-cut-after-its-start.md) | A rewound ad is cut off after its start | Open |
+| [rewound-ad-is-cut-after-its-start](rewound-ad-is-cut-after-its-start.md) | A rewound ad is cut off after its start |  |
 | [rewound-ads-earned-again-in-a-mixed-cluster](rewound-ads-earned-again-in-a-mixed-cluster.md) | During an upgrade, a viewer who went back got another ad, which earned |  |
 | [rollback-to-before-the-upgrade](rollback-to-before-the-upgrade.md) | A rollback to disks from before the upgrade is not reported | Open |
 | [rolled-back-disks-looked-intact](rolled-back-disks-looked-intact.md) | A rollback of most of a shard's disks went unnoticed | Partly open |
+| [rolled-back-replicas-vouch-for-each-other](rolled-back-replicas-vouch-for-each-other.md) | A rollback of most replicas is sometimes not reported as a loss | Open |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice |  |
 | [rotation-ended-a-restart](rotation-ended-a-restart.md) | Rotating the operator's token ended a running `restart` |  |
@@ -549,11 +561,12 @@ An entry that is not marked open may still end with a part that remains.
 | [silence-beat-a-twins-sound](silence-beat-a-twins-sound.md) | A twin's silence beat the other's sound |  |
 | [silent-bucket-held-up-the-disks](silent-bucket-held-up-the-disks.md) | A silent bucket held up video that was on the disks |  |
 | [silent-name-server-kept-an-origin-out](silent-name-server-kept-an-origin-out.md) | While one of two name servers was silent, a restarted origin host did not rejoin |  |
+| [silent-nodes-looked-like-lost-impressions](silent-nodes-looked-like-lost-impressions.md) | Silent nodes looked like lost impressions |  |
 | [silent-site-stalled-nginx](silent-site-stalled-nginx.md) | One silent site stalled nginx for every viewer |  |
 | [silent-tracker-held-up-all-beacons](silent-tracker-held-up-all-beacons.md) | One silent tracker held up everyone else's beacons |  |
 | [single-file-dash-stops-short](single-file-dash-stops-short.md) | `ingest` hung on a single-file DASH recording, or lost a segment of it |  |
 | [site-drain-missed-a-new-edge](site-drain-missed-a-new-edge.md) | `drain SITE` said "safe to stop" while a new edge there served |  |
-| [slate-outranks-an-ad-fetched-again](slate-outranks-an-ad-fetched-again.md) | An edge's own slate outranks an ad's start that was fetched again elsewhere | Open |
+| [slate-outranks-an-ad-fetched-again](slate-outranks-an-ad-fetched-again.md) | An edge's own slate outranks an ad's start that was fetched again elsewhere |  |
 | [slates-of-avc3-and-mp3](slates-of-avc3-and-mp3.md) | A blackout refused `avc3` video, and put AAC in an MP3 track |  |
 | [slates-overfill-a-link](slates-overfill-a-link.md) | Slates overfill a link that was carrying its audience | Open |
 | [slow-bucket-lost-video](slow-bucket-lost-video.md) | A bucket that was slow or down lost video |  |
@@ -587,8 +600,9 @@ An entry that is not marked open may still end with a part that remains.
 | [stall-closed-a-segment-short](stall-closed-a-segment-short.md) | A stall of 1.7 s lost the rest of a segment in parts |  |
 | [stall-ended-the-television](stall-ended-the-television.md) | While video stalled, a phone that reloaded ended a television that was waiting |  |
 | [stalls-blinded-a-late-witness](stalls-blinded-a-late-witness.md) | A dozen stalls of etcd hid a loss from a late witness |  |
+| [standby-kept-etcd-full](standby-kept-etcd-full.md) | A standby origin's etcd member kept raising the alarm for space |  |
 | [standby-kept-its-vote-for-a-second](standby-kept-its-vote-for-a-second.md) | Going from five origins to four left a region half of the votes for a second |  |
-| [stats-band-differed-between-edges](stats-band-differed-between-edges.md) | A stats band differed between two edges | Open |
+| [stats-band-differed-between-edges](stats-band-differed-between-edges.md) | A stats band differed between two edges |  |
 | [status-was-green-while-broken](status-was-green-while-broken.md) | The status was `ok` while edges, etcd members, totals or the feed were in trouble |  |
 | [status-was-slow-in-trouble](status-was-slow-in-trouble.md) | `touchline status` was slow just when something was wrong |  |
 | [status-went-by-capacity](status-went-by-capacity.md) | `status`, an alert and the balancer's weights went by `capacity` |  |
@@ -602,6 +616,7 @@ An entry that is not marked open may still end with a part that remains.
 | [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
 | [subtitles-accepted-and-misread](subtitles-accepted-and-misread.md) | Subtitles were accepted, and then misread |  |
 | [subtitles-at-a-discontinuity](subtitles-at-a-discontinuity.md) | `ingest` lost or moved subtitles at an HLS discontinuity |  |
+| [subtitles-in-a-break-differed-by-edge](subtitles-in-a-break-differed-by-edge.md) | Subtitles in a break differed from edge to edge | Partly open |
 | [subtitles-late-after-a-change-of-format](subtitles-late-after-a-change-of-format.md) | After a change of format, hls.js showed subtitles late |  |
 | [subtitles-late-by-the-first-timestamp](subtitles-late-by-the-first-timestamp.md) | Subtitles were late by the encoder's first timestamp |  |
 | [subtitles-moved-at-a-jump](subtitles-moved-at-a-jump.md) | Subtitles were misplaced or held up where an HLS source's timestamps jumped |  |
@@ -611,7 +626,7 @@ An entry that is not marked open may still end with a part that remains.
 | [survey-with-another-date](survey-with-another-date.md) | Stretches and exports were shown under a date that they were not read with |  |
 | [survivor-wrote-over-a-loss](survivor-wrote-over-a-loss.md) | An origin that ran through `follow-survivor` hid the loss from the witnesses |  |
 | [tags-for-no-break-showed-ads](tags-for-no-break-showed-ads.md) | Tags that mean no break put ads over play |  |
-| [tail-of-an-ad-was-counted](tail-of-an-ad-was-counted.md) | The tail of an ad that the viewer did not begin was counted | Partly open |
+| [tail-of-an-ad-was-counted](tail-of-an-ad-was-counted.md) | The tail of an ad that the viewer did not begin was counted |  |
 | [takeover-began-with-silence](takeover-began-with-silence.md) | A takeover could begin with two seconds of silence |  |
 | [takeover-gap-with-long-segments](takeover-gap-with-long-segments.md) | With 6 s segments a backup's takeover lost 5 s of video |  |
 | [test-read-the-clock-too-soon](test-read-the-clock-too-soon.md) | A test read the clock before the answer that it compared with it |  |
