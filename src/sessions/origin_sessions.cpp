@@ -112,7 +112,7 @@ class origin_sessions_impl final : public origin_sessions {
   struct disk_report {
     millis heard_ms = 0;
     std::vector<shard_id> intact_shards;
-    std::optional<std::uint64_t> stamp;
+    std::uint64_t stamp = 0;
     std::uint64_t highest_stamp = 0;
   };
 
@@ -199,7 +199,7 @@ class origin_sessions_impl final : public origin_sessions {
     const std::uint64_t highest_stamp = is_checked ? std::max(known, report.ledger_stamp()) : known;
     disks_[from] = {context_.clock.now_ms(),
                     {report.intact_shards().begin(), report.intact_shards().end()},
-                    report.has_ledger_stamp() ? std::optional(report.ledger_stamp()) : std::nullopt,
+                    report.ledger_stamp(),
                     highest_stamp};
     planner_.note_learned(from, {report.learned_shards().begin(), report.learned_shards().end()});
     const auto is_known = [this](node_id node) { return context_.view.knows(node); };
@@ -259,8 +259,10 @@ class origin_sessions_impl final : public origin_sessions {
         aggregator_.withdraw(loss.match(), *now_ms);
       }
       wire::broadcast news = aggregator_.publish(map.shards_size(), *now_ms);
+      // Edges that have yet to report are told too. Replicas that went back together must learn of it
+      // together, or the first would recover from the rest.
       for (const auto& [edge, disk] : disks_) {
-        if (disk.stamp && (*disk.stamp == 0 || *disk.stamp != disk.highest_stamp)) {
+        if (disk.stamp == 0 || disk.stamp != disk.highest_stamp) {
           (*news.mutable_ledger_stamps())[edge] = disk.highest_stamp;
         }
       }

@@ -134,6 +134,9 @@ class LateWitness : public LostDisks {
       cluster.start(stale);
     }
     start_replicas();
+    if (absent) {
+      cluster.kill(*absent);
+    }
     world.run_for(8000);
     meanwhile();
     cluster.start(witness);
@@ -160,6 +163,8 @@ class LateWitness : public LostDisks {
       world.run_for(8000);
     }
   }
+
+  std::optional<node_id> absent;  // as the power returns
 };
 
 TEST_F(LateWitness, ExposesARollbackThoughTheEdgesHadStoppedWaiting) {
@@ -183,14 +188,93 @@ TEST_F(LateWitness, ExposesARollbackThoughTheEdgesHaveRestartedAgain) {
 }
 
 TEST_F(LateWitness, ExposesARollbackHoweverOftenTheEdgesHaveRestarted) {
-  roll_back(3, true, [this] { record_more_and_restart(21); });
+  roll_back(3, true, [this] { record_more_and_restart(20); });
   EXPECT_TRUE(lost().has_value());
 }
 
-/// It depends on the order in which the replicas recover from their last restart.
-TEST_F(LateWitness, KnownIssueARollbackIsSometimesNotReportedAsALoss) {
-  roll_back(3, true, [this] { record_more_and_restart(20); });
+/// The number decides the order in which the replicas last recover, and when each hears from the witness.
+class LateWitnessAfterRestarts : public LateWitness, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, LateWitnessAfterRestarts, ::testing::Range(0, 25));
+
+TEST_P(LateWitnessAfterRestarts, ExposesARollback) {
+  roll_back(3, true, [this] { record_more_and_restart(GetParam()); });
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, ExposesARollbackThoughItHearsOneEdgeLate) {
+  roll_back(3, true, [this] {
+    world.cut_one_way(replicas[2], cluster.origins()[1]);
+    world.at(world.now_ms() + 5000, [this] { world.heal(); });
+  });
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_F(LateWitness, KnownIssueARollbackGoesUnnoticedIfOneEdgeHearsItLate) {
+  roll_back(3, true, [this] {
+    world.cut_one_way(cluster.origins()[1], replicas[2]);
+    world.at(world.now_ms() + 5000, [this] { world.heal(); });
+  });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lost().has_value()), "");
+}
+
+TEST_F(LateWitness, KnownIssueARollbackGoesUnnoticedIfTheOthersRecoveredWithoutOneOfItsDisks) {
+  absent = replicas[2];
+  roll_back(3, true, [this] {
+    ASSERT_LT(world.run_until([this] { return at(home).ready(); }, 30'000), 30'000);
+    cluster.start(replicas[2]);
+    world.run_for(8000);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lost().has_value()), "");
+}
+
+/// Whether an origin that missed the lost writes is up meanwhile.
+class LateWitnessAndOrigins : public LateWitness, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, LateWitnessAndOrigins, ::testing::Bool());
+
+TEST_P(LateWitnessAndOrigins, ExposesARollbackThoughEachEdgeHasSinceRecoveredFromTheOthers) {
+  roll_back(3, GetParam(), [this] {
+    for (const node_id node : replicas) {
+      cluster.kill(node);
+      cluster.start(node);
+      world.run_for(8000);
+    }
+  });
+  EXPECT_TRUE(lost().has_value());
+}
+
+TEST_P(LateWitnessAndOrigins, RaisesNoAlarmForDisksThatWentBackOneAtATime) {
+  restart_edges();  // so each disk has been relied on, but before it went back
+  world.run_for(3000);
+  std::map<node_id, disk_media::contents> earlier;
+  for (const node_id node : replicas) {
+    earlier[node] = cluster[node].media.stored;
+  }
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  world.run_for(3000);
+  const node_id witness = cluster.origins()[1];
+  world.isolate({witness});
+  cluster.kill(cluster.origins()[0]);
+  if (GetParam()) {
+    cluster.start(cluster.origins()[0]);
+  }
+  for (const node_id node : replicas) {
+    cluster.kill(node);
+    cluster[node].media.stored = earlier[node];
+    cluster.start(node);
+    world.run_for(8000);
+  }
+  world.heal();
+  world.run_for(15'000);
+  ASSERT_EQ(lost(), std::nullopt);
+  EXPECT_EQ(totals(outsider()), counts{1});
+}
+
+class LateWitnessAtAnyMoment : public LateWitness, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, LateWitnessAtAnyMoment, ::testing::Range(0, 3000, 50));
+
+TEST_P(LateWitnessAtAnyMoment, ExposesARollback) {
+  roll_back(3, true, [this] { world.run_for(GetParam()); });
+  EXPECT_TRUE(lost().has_value());
 }
 
 TEST_F(LateWitness, RaisesNoAlarmHoweverOftenTheEdgesHaveRestarted) {

@@ -127,5 +127,56 @@ TEST_P(ALateFlush, CompletesNoWriteThatAReplicaHasSinceForgotten) {
   }
 }
 
+/// Whether the second replica restarts between its own flush and the third's.
+class ALateFlushThroughGateways : public ::testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ALateFlushThroughGateways, ::testing::Bool());
+
+TEST_P(ALateFlushThroughGateways, CompletesAWriteOnlyIfNoReplicaHasRestarted) {
+  sim_cluster cluster(1, {.sites = 12, .machines = 3, .gateways = true});
+  fake_world& world = cluster.world;
+  ASSERT_LT(world.run_until([&] { return cluster.settled(); }, 20'000), 20'000);
+  const sessions::node_set replicas = sessions::members_of(cluster.map().shards(0));
+  const node_id writer = *std::ranges::find_if(cluster.edges(), [&](node_id edge) {
+    return cluster.map().nodes(static_cast<int>(edge)).site() !=
+               cluster.map().nodes(static_cast<int>(replicas[1])).site() &&
+           std::ranges::none_of(cluster.map().shards(), [&](const auto& shard) {
+             return sessions::is_member(shard, edge) && sessions::is_member(shard, replicas[1]);
+           });
+  });
+  cluster[replicas[2]].media.latency_ms = 2500;
+  cluster[replicas[3]].media.full = cluster[replicas[4]].media.full = true;
+  bool flushed = false;
+  bool called = false;
+  const auto is_writers = [writer](const auto& each) {
+    return each.shard() == 0 && !each.callers().empty() && each.callers(0) == writer;
+  };
+  world.filter = [&](node_id from, node_id to, rpc::channel, std::string_view bytes) {
+    sessions::wire::envelope sent;
+    sent.ParseFromString(std::string(bytes));
+    for (const sessions::wire::reply& each : sent.replies()) {
+      flushed |= from == replicas[1] && is_writers(each) && each.stored();
+    }
+    for (const sessions::wire::request& each : sent.requests()) {
+      called |= to == replicas[1] && is_writers(each) && each.has_roll_call();
+    }
+    return true;
+  };
+  sessions::edge_sessions& edge = *cluster[writer].edge;
+  const sessions::lease_id lease = edge.attach({.session = {0, 1, 2}, .match = match}, true);
+  edge.acknowledge(lease, {5, 0, 0});
+  ASSERT_LT(world.run_until([&] { return flushed; }, 4000), 4000);
+  world.run_for(200);
+  if (GetParam()) {
+    cluster.kill(replicas[1]);
+    cluster[replicas[1]].media.stored.clear();
+    cluster.start(replicas[1]);
+  }
+  world.run_for(8000);
+  std::vector<segment_number> confirmed;
+  edge.take_confirmed(lease, confirmed);
+  EXPECT_TRUE(called);
+  EXPECT_EQ(confirmed.empty(), GetParam());
+}
+
 }  // namespace
 }  // namespace touchline::testing

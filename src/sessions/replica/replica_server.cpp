@@ -99,13 +99,14 @@ std::uint64_t replica_server::highest_version(const session_claims& session) {
 }
 
 void replica_server::compare_stamp(std::uint64_t witnessed) {
+  const bool misled_others = partitions_.stamp().was_relied_on_without(witnessed);
   if (!partitions_.loaded() || !partitions_.stamp().compare(witnessed, context().clock.wall_ms())) {
     return;
   }
   log::error("the session store's disk has been rolled back, and is refilled from other replicas");
   bool counts_wrongly = false;  // since it had stopped waiting for an origin, or heard a stale one first
   for (const auto& [shard, each] : replicas_) {
-    if (!each.is_vouched_for()) {
+    if (misled_others || !each.is_vouched_for()) {
       partitions_.set_emptied(shard);
       counts_wrongly |= each.counts();
     }
@@ -316,6 +317,9 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
   page.set_counts(counts);
   page.set_emptied(!counts && partitions_.emptied(request.shard()) &&
                    !replicas_.at(request.shard()).is_learner());
+  if (!counts && !page.emptied() && from != context_.view.self()) {
+    partitions_.stamp().note_relied_on();
+  }
   page.set_flushed(partitions_.wal().flushed());
   context_.channel.send_bulk(from, std::move(reply));
 }

@@ -82,6 +82,9 @@ void shard_replica::check_recovered() {
     metrics().recoveries.Increment();
     counts_ = true;
     vouched_for_ = entry_.founding() || meets_every_majority(entry_.replicas(), fetch_->counted());
+    if (!vouched_for_) {
+      context_.partitions.stamp().note_relied_on();
+    }
   }
 }
 

@@ -35,7 +35,8 @@ class shard_replica {
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
   [[nodiscard]] bool counts() const { return counts_ && !entry_.founding() && !is_learner(); }
   [[nodiscard]] bool is_learner() const { return holds(entry_.learners(), context_.view.self()); }
-  /// It counts on the word of others that did, and so whatever its own disk had lost.
+  /// It counts on the word of others that did. They may once have relied on its disk
+  /// (storage/ledger_stamp.h).
   [[nodiscard]] bool is_vouched_for() const { return counts() && vouched_for_; }
   /// It counts, and has flushed what it fetched. A handover's learner keeps no machine out of service, or one
   /// slow copy of a dead machine's shards would keep all the others out.

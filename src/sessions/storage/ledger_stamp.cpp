@@ -32,10 +32,16 @@ std::vector<store::edit> ledger_stamp::load(std::string_view stamp_row, std::str
       gaps_row = {};  // 0.6.0 blanks the stamp and leaves the gaps, whose end is not the disk's last stamp
     }
     for (; gaps_row.size() >= sizeof(gap); gaps_row.remove_prefix(sizeof(gap))) {
-      gaps_.push_back({disk_keys::number_at<std::uint64_t>(gaps_row, 0),
-                       disk_keys::number_at<std::uint64_t>(gaps_row, sizeof newest_)});
-      newest_ = std::max(newest_, gaps_.back().before);  // a gap can be flushed without the stamp after it
+      const gap read{disk_keys::number_at<std::uint64_t>(gaps_row, 0),
+                     disk_keys::number_at<std::uint64_t>(gaps_row, sizeof newest_)};
+      if (read.after == read.before) {
+        relied_on_from_ = read.after;
+      } else {
+        gaps_.push_back(read);
+      }
+      newest_ = std::max(newest_, read.before);  // a gap can be flushed without the stamp after it
     }
+    started_from_ = newest_;
   }
   return {{store::edit::action::put, disk_keys::make(disk_keys::opened),
            disk_keys::make(disk_keys::opened, newest_)},
@@ -51,9 +57,7 @@ void ledger_stamp::raise() {
 }
 
 bool ledger_stamp::compare(std::uint64_t witnessed, millis wall_ms) {
-  const bool is_unknown = witnessed > newest_ || std::ranges::any_of(gaps_, [&](const gap& each) {
-                            return each.after < witnessed && witnessed < each.before;
-                          });
+  const bool is_unknown = witnessed > newest_ || gap_around(witnessed) != nullptr;
   note_checked(witnessed);
   const bool is_first = !std::exchange(compared_, true);
   if (!is_first && !is_unknown) {
@@ -72,6 +76,23 @@ bool ledger_stamp::compare(std::uint64_t witnessed, millis wall_ms) {
   return is_unknown && loaded_ > 0;
 }
 
+void ledger_stamp::note_relied_on() {
+  if (std::exchange(relied_on_from_, started_from_) != started_from_) {
+    wal_.edit(gaps_row());
+  }
+}
+
+bool ledger_stamp::was_relied_on_without(std::uint64_t witnessed) const {
+  const gap* skipped = gap_around(witnessed);
+  return relied_on_from_ >= (skipped != nullptr ? skipped->after : started_from_);
+}
+
+const ledger_stamp::gap* ledger_stamp::gap_around(std::uint64_t stamp) const {
+  const auto found = std::ranges::find_if(
+      gaps_, [stamp](const gap& each) { return each.after < stamp && stamp < each.before; });
+  return found != gaps_.end() ? &*found : nullptr;
+}
+
 void ledger_stamp::note_checked(std::uint64_t witnessed) {
   std::erase(checked_, witnessed);
   checked_.push_back(witnessed);
@@ -82,8 +103,12 @@ void ledger_stamp::note_checked(std::uint64_t witnessed) {
 
 store::edit ledger_stamp::gaps_row() const {
   std::string row;
-  for (const gap& each : gaps_) {
+  const auto append = [&row](const gap& each) {
     row += disk_keys::make(disk_keys::opened, each.after, each.before).substr(1);
+  };
+  std::ranges::for_each(gaps_, append);
+  if (relied_on_from_ != 0) {
+    append({relied_on_from_, relied_on_from_});
   }
   return {store::edit::action::put, disk_keys::make(disk_keys::opened, disk_keys::gaps), std::move(row)};
 }
