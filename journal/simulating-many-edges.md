@@ -118,6 +118,11 @@ These guesses at the first of those were wrong, or not enough. Each is one run.
 
 Sends to the node itself count as messages, here and in the metric: about 10 to 14 a second in the calm.
 
+## A seed does not always replay
+
+The stories with a stop gave the same counts in each of three runs. The one with a cut did not: one program gave 26,586 late segments twice and 26,479 once, and its messages a minute later were 1.18 or 1.21 times the calm rate.
+The runs that we compared part 10 to 16 s after the cut. We suspect a loop over a hash table whose order depends on addresses, and have not found it.
+
 ## What it costs
 
 A simulated second of 200 edges takes 1 to 2 s of one core, and 24 edges with 250 viewers take 0.35 to 0.7 s, on a machine that was running much else. The profile is flat, and mostly misses of the cache.
