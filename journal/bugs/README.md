@@ -245,6 +245,7 @@ An entry that is not marked open may still end with a part that remains.
 | [late-cancel-hid-a-copy](late-cancel-hid-a-copy.md) | A request that was cancelled after its last byte was not counted |  |
 | [late-commentary-was-not-heard](late-commentary-was-not-heard.md) | The player module never took up a commentary that began later |  |
 | [late-date-range-was-dropped](late-date-range-was-dropped.md) | `ingest` dropped a date range that was slightly early or late |  |
+| [late-flush-history-dropped-its-roll-call](late-flush-history-dropped-its-roll-call.md) | The history of a late flush dropped its own roll call |  |
 | [late-kick-in-the-wrong-round](late-kick-in-the-wrong-round.md) | A kick that arrived late was shown in the wrong round |  |
 | [late-parts-made-viewers-look-dear](late-parts-made-viewers-look-dear.md) | Parts that came 1 s late made an edge send its viewers to a full one |  |
 | [late-replica-taken-for-a-lost-disk](late-replica-taken-for-a-lost-disk.md) | A replica that missed a shard's founding was taken for a lost disk |  |
@@ -519,7 +520,7 @@ An entry that is not marked open may still end with a part that remains.
 | [rewound-ads-earned-again-in-a-mixed-cluster](rewound-ads-earned-again-in-a-mixed-cluster.md) | During an upgrade, a viewer who went back got another ad, which earned |  |
 | [rollback-to-before-the-upgrade](rollback-to-before-the-upgrade.md) | A rollback to disks from before the upgrade is not reported | Open |
 | [rolled-back-disks-looked-intact](rolled-back-disks-looked-intact.md) | A rollback of most of a shard's disks went unnoticed | Partly open |
-| [rolled-back-replicas-vouch-for-each-other](rolled-back-replicas-vouch-for-each-other.md) | A rollback of most replicas is sometimes not reported as a loss | Open |
+| [rolled-back-replicas-vouch-for-each-other](rolled-back-replicas-vouch-for-each-other.md) | Replicas that had been rolled back together vouched for each other | Partly open |
 | [rolled-back-sole-replica](rolled-back-sole-replica.md) | An edge whose disk went back to when it was the only replica confirmed changes alone |  |
 | [room-for-a-lost-site-given-twice](room-for-a-lost-site-given-twice.md) | A dead site's viewers were given their room twice |  |
 | [rotation-ended-a-restart](rotation-ended-a-restart.md) | Rotating the operator's token ended a running `restart` |  |
