@@ -67,3 +67,8 @@ Viewers now go home while another site is being lost. When a site came back 5 s 
 - A stock player stays at the fallback that it reached, since it forgets redirects. That is a replica of its shard.
 - A viewer who left a machine whose keepalives never paused avoids that site for 15 minutes, as only the viewer can tell when its path is mended.
 - A home takes viewers back only while its delay is under 300 ms, which whole HD segments on a full edge do not reach.
+
+## A budget that refused joins with room
+
+The budget for doubting hints was cut from 64 saved asks to 16, along with its rate. `placed_viewers.fill_every_slot_then_are_refused_until_one_leaves` then failed in 10 of 34 runs on a busy machine: joins that come faster than hints spend several doubts each on the last free slots, and a join with none left is refused.
+With 64 again, and the lower rate kept, it passed 48 of 48. Refunding a doubt that finds room may be the better mechanism, and has not been tried.

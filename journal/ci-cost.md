@@ -55,3 +55,30 @@ On 4585047, in a fresh clone on 32 cores with the Debian packages already instal
 
 Most files include the standard library, fmt, Abseil, protobuf and the JSON library, so those are now compiled once. clang-tidy cannot read GCC's precompiled form, so `make lint` has a build folder without it.
 That also shows when a file lacks an include of its own. The gain was not timed alone.
+
+## From 55 minutes toward 25
+
+By 0.7.0 a run took 55 minutes on 32 cores. Its stages took turns, and twelve times a suite had the whole machine to itself. So the aim was to take less processor time, and then to leave none idle.
+
+**Where the time went.** We timed every release suite, with its children, on a busy machine. They took 9,900 s end to end, and 7,300 s of processor. The origins' suites took 860 s of that, and in one shard 95% of it was ffmpeg, since each shard encoded the same video again.
+Suites of real processes spend theirs mostly on waking up, in etcd above all.
+
+| Change | What it gained by itself |
+|---|---|
+| Eight files compiled as one | The release build with its tests went from 110 core-minutes to 53. That is less than the 2.7 times that a sample had promised. About 100 private names had to change. |
+| Test video encoded once a run | With the video already there, all but the largest simulations ended within a minute on 24 cores. It was not timed alone. |
+| Three queues of tests at once, with eight cores for those that must keep up | The release suites take 9 minutes. Those eight alone took 7, and no longer add to the rest. |
+| Other builds and lint beside the tests, at a lower priority | The machine is busy nearly throughout. |
+
+**The risk of unity builds.** A private name in one file can hide another file's outer one. Three functions did, and failed to compile. A search of the constants found none that did so silently. Lint still reads each file alone.
+
+**What failed.**
+
+- **A network namespace for each suite.** With only loopback, eight browser suites failed. We take it that Chromium then calls itself offline, and the players wait. Suites already have loopback addresses of their own, so they need none.
+- **Builds on the same disk as the tests.** Processor priorities do not cover writes. An etcd member's flush took 3.7 s while compilers were writing, and a rehearsal had 40 late segments. Those builds now go to memory.
+- **Clang for the sanitizers.** It built the product and one suite in 1,790 s of processor, against 2,680. But one simulation failed under it: in `restless_crowd.three_times_too_large_keeps_them_on_time_through_dear_ads_and_a_lost_site`, seed 2 kept only the first 14 viewers on time, where 92 fit.
+  The likely reason is that the compilers evaluate arguments in different orders, so that a seed plays another story. We went back to g++, so that a failure under the sanitizers replays in the release build. **That story was not traced, and is probably a real weakness of the seats.**
+  Clang's run did find a write to a stack frame that had gone, in the simulated edge. Its allocator also needs `allocator_release_to_os_interval_ms=-1` to start under libfaketime.
+
+Simulations now wait for the other suites, so the time after which one counts as hung went from 900 s to 2,400. Lint's packages are now installed before `make test` runs, so a test that came to need one would not be noticed.
+

@@ -14,6 +14,8 @@ namespace {
 constexpr double doubts_per_second = 4;
 constexpr double paced_joins_per_second = 16;
 constexpr double doubt_savings_s = 4;
+/// Joins that come faster than hints use several doubts each to find the last free slots.
+constexpr double max_doubts = 64;
 /// For so long, a refusal outweighs any hint. By then the machine has had another burst.
 constexpr millis no_room_ms = segment_period_ms;
 constexpr millis silent_gateway_ms = 2 * segment_period_ms;
@@ -42,8 +44,8 @@ candidate_picker::candidate_picker(util::scheduler& clock, rpc::transport& peers
       map_(map),
       loads_(loads),
       health_(health),
-      doubts_(doubts_per_second, doubts_per_second * doubt_savings_s, clock.now_ms()),
-      load_requests_(doubts_),
+      doubts_(doubts_per_second, max_doubts, clock.now_ms()),
+      load_requests_(doubts_per_second, doubts_per_second * doubt_savings_s, clock.now_ms()),
       paced_joins_(paced_joins_per_second, paced_joins_per_second * doubt_savings_s, clock.now_ms()) {}
 
 std::optional<node_id> candidate_picker::next(const admission_request& viewer, pass current, scope& left) {
