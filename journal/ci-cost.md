@@ -82,3 +82,14 @@ Suites of real processes spend theirs mostly on waking up, in etcd above all.
 
 Simulations now wait for the other suites, so the time after which one counts as hung went from 900 s to 2,400. Lint's packages are now installed before `make test` runs, so a test that came to need one would not be noticed.
 
+**Whole runs,** each in a fresh clone on 32 cores, with no compiler cache and Debian's packages already installed:
+
+| Commit | Order | Time | Outcome |
+|---|---|---|---|
+| 9ad15623 | The other builds start after the product's, and races come last | 27.5 minutes | Passed |
+| e5e6fbd7 | They start at once, and races come before the sanitizers | 25.2, with some other work beside it | Two tests failed |
+
+One failure was [a real fault](budget-for-moves.md#a-budget-that-refused-joins-with-room). The other was `test_https_to_a_slow_origin_loses_nothing` under the sanitizers, which lets an origin run for 5 ms in every 205. It failed in two of three runs beside the sanitized simulations, and passed four of four without them.
+We have not traced whether a segment was lost or only late. Until then the sanitized suites of processes wait for a quiet machine, which should add about five minutes, and has not been timed.
+
+**What stands in the way.** A run takes about 41,000 s of processor, or 21.5 minutes of 32 cores. Lint and the fuzzers' build take 12,200 s, the sanitized tests 11,300, their build 6,300 and the release tests 5,800.
