@@ -8,6 +8,7 @@
 #include "feed/subscriber/feed_subscriber.h"
 #include "sessions/edge_sessions.h"
 #include "sessions/fake_disk.h"
+#include "support/fake_mailbox.h"
 #include "support/fake_rendering.h"
 #include "support/simulated_socket.h"
 
@@ -147,6 +148,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                  std::deque<simulated_edge>& all, const auth::credentials& signer, std::uint32_t capacity,
                  edge_surroundings around = {})
       : host(world[id]),
+        inbox(world, host, 0),
         view(id, map),
         feed(host),
         sessions(host),
@@ -167,27 +169,30 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                                                : sessions::make_edge_sessions(
                                                      {host, peers_, view, time_, world.random()}, gossip_,
                                                      std::make_unique<fake_disk>(world, id, *around_.disk))),
-        core({host,
-              peers_,
-              view,
-              gossip_,
-              real_feed_ ? static_cast<feed::follower&>(*real_feed_) : feed,
-              real_feed_ ? static_cast<feed::outage_monitor&>(*real_feed_) : feed,
-              real_sessions_ ? static_cast<sessions::session_store&>(*real_sessions_) : sessions,
-              time_,
-              signer,
-              *this,
-              compositor,
-              compositor.thread(
-                  host, [this](double cpu_ms) { return (cpu_ms * costs.slowdown) + costs.handover_ms; }),
-              1,
-              {.capacity = capacity, .seed = world.random()},
-              [](millis) {},
-              [] { return true; },
-              nullptr,
-              {},
-              around_.cdn,
-              [] { return "secret"; }}) {}
+        control({.clock = host,
+                 .inbox = inbox,
+                 .peers = peers_,
+                 .view = view,
+                 .gossip = gossip_,
+                 .feed = follower(),
+                 .outage = outage(),
+                 .time = time_,
+                 .compositor = compositor,
+                 .run = compositor.thread(
+                     host, [this](double cpu_ms) { return (cpu_ms * costs.slowdown) + costs.handover_ms; }),
+                 .placement = {.capacity = capacity, .seed = world.random()}}),
+        core({.control = control,
+              .clock = host,
+              .inbox = inbox,
+              .view = view,
+              .feed = follower(),
+              .outage = outage(),
+              .sessions = real_sessions_ ? static_cast<sessions::session_store&>(*real_sessions_) : sessions,
+              .time = time_,
+              .signer = signer,
+              .link = *this,
+              .cdn = around_.cdn,
+              .cdn_secret = [] { return "secret"; }}) {}
 
   /// The request has reached this host. It is read when the loop gets to it.
   void receive(std::string token, segment_number number, std::string query, http::response_handle reply,
@@ -338,6 +343,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
 
   fake_world::node& host;
+  fake_mailbox inbox;
   cluster::map_view view;
   edge_costs costs;
   double door_share = 1;
@@ -351,6 +357,11 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     util::timer timer;
     millis deferred_until_ms = 0;
   };
+
+  feed::follower& follower() { return real_feed_ ? static_cast<feed::follower&>(*real_feed_) : feed; }
+  feed::outage_monitor& outage() {
+    return real_feed_ ? static_cast<feed::outage_monitor&>(*real_feed_) : feed;
+  }
 
   void defer(reader& which, millis for_ms) const {
     if (std::exchange(which.deferred_until_ms, host.now_ms() + for_ms) > host.now_ms() || for_ms > 0) {
@@ -408,6 +419,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   std::unique_ptr<sessions::edge_sessions> real_sessions_;
 
  public:
+  edge::control_core control;
   edge::delivery_core core;  // last, as it uses all the rest
 };
 

@@ -3,6 +3,7 @@
 #include "feed/subscriber/feed_subscriber.h"
 #include "render/metadata_compositor.h"
 #include "support/edge_routes.h"
+#include "support/fake_mailbox.h"
 
 namespace touchline::testing {
 namespace {
@@ -13,25 +14,34 @@ class whole_edge final : public simulated_node, edge::viewer_link {
  public:
   whole_edge(fake_world& world, const cluster::node_context& context, disk_media& disk)
       : host_(world[context.settings.self]),
+        inbox_(world, host_, 0),
         feed_(host_, host_, context.view, context.time, world.random()),
         store_(sessions::make_edge_sessions({host_, host_, context.view, context.time, world.random()}, feed_,
                                             std::make_unique<fake_disk>(world, context.settings.self, disk))),
         signer_(context.settings.secrets.session_keys),
         status_(host_, feed_, context.view, context.settings.secrets,
                 [this] { return admin::edge_figures{.current = feed_.current(), .healthy = healthy()}; }),
-        core_({.clock = host_,
-               .peers = host_,
+        control_({.clock = host_,
+                  .inbox = inbox_,
+                  .peers = host_,
+                  .view = context.view,
+                  .gossip = feed_,
+                  .feed = feed_,
+                  .outage = feed_,
+                  .time = context.time,
+                  .compositor = compositor_,
+                  .run = std::bind_front(&whole_edge::composite, this),
+                  .placement = {.capacity = capacity, .seed = world.random()}}),
+        core_({.control = control_,
+               .clock = host_,
+               .inbox = inbox_,
                .view = context.view,
-               .gossip = feed_,
                .feed = feed_,
                .outage = feed_,
                .sessions = *store_,
                .time = context.time,
                .signer = signer_,
                .link = *this,
-               .compositor = compositor_,
-               .run = std::bind_front(&whole_edge::composite, this),
-               .placement = {.capacity = capacity, .seed = world.random()},
                .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); }}),
         routes_(context, core_, *store_) {}
 
@@ -59,12 +69,14 @@ class whole_edge final : public simulated_node, edge::viewer_link {
   }
 
   fake_world::node& host_;
+  fake_mailbox inbox_;
   congestion::send_window window_{host_};
   feed::feed_subscriber feed_;
   std::unique_ptr<sessions::edge_sessions> store_;
   auth::credentials signer_;
   admin::edge_status status_;
   render::metadata_compositor compositor_;
+  edge::control_core control_;
   edge::delivery_core core_;
   edge_routes routes_;
 };

@@ -8,9 +8,9 @@ namespace touchline::edge {
 delivery_core::delivery_core(const delivery_context& context)
     : clock_(context.clock),
       outage_(context.outage),
-      takes_viewers_(context.takes_viewers),
-      painter_(context.painter),
-      health_(context.clock, context.peers, context.view, context.gossip),
+      takes_viewers_(context.control.context().takes_viewers),
+      painter_(context.control.context().painter),
+      health_(context.clock, context.control.context().peers, context.view, context.control.context().gossip),
       urls_(context.view, context.signer, context.shared_urls),
       viewers_(context.clock, context.sessions),
       screens_(context.clock, context.sessions, viewers_, context.feed),
@@ -20,17 +20,20 @@ delivery_core::delivery_core(const delivery_context& context)
       cdn_(context.clock, context.time, viewers_, load_, context.cdn, context.cdn_secret),
       stats_(context.clock, context.on_wait),
       feed_waiters_(context.clock, util::priority::reads),
-      placement_(placement::make_placement_service(context.clock, context.peers, context.view, context.gossip,
-                                                   health_, *this, context.placement)),
+      placement_(placement::make_placement_service(context.clock, context.control.context().peers,
+                                                   context.view, context.control.context().gossip, health_,
+                                                   *this, context.control.context().placement)),
       edge_{context.clock, context.view,     context.feed, context.outage, feed_waiters_,
             health_,       context.sessions, context.time, *placement_,    context.signer,
             urls_,         viewers_,         renditions_,  screens_,       cdn_},
-      segments_(edge_,
-                {context.clock, context.peers, context.view, context.gossip, health_, context.feed,
-                 context.compositor, context.run, context.threads, context.placement.cores},
-                context.link, load_, stats_),
+      segments_(
+          edge_,
+          {context.clock, context.control.context().peers, context.view, context.control.context().gossip,
+           health_, context.feed, context.control.context().compositor, context.control.context().run,
+           context.control.context().threads, context.control.context().placement.cores},
+          context.link, load_, stats_),
       keepalive_targets_timer_(context.clock) {
-  load_.keep_time_for_reconnecting(context.placement.capacity == 0);
+  load_.keep_time_for_reconnecting(context.control.context().placement.capacity == 0);
   health_.carry(context.sessions.cargo());
   health_.report_overload([this] { return load_.short_of_processor(); });
   context.feed.watch([this](const feed::match& match) {

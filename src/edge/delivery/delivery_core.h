@@ -3,32 +3,30 @@
 #pragma once
 
 #include "edge/cdn/cdn_overflow.h"
+#include "edge/control_core.h"
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
 #include "edge/load/door.h"
-#include "render/painter_check.h"
+#include "model/session_loop.h"
 
 namespace touchline::edge {
 
+/// All but `control` belong to the viewer loop.
 struct delivery_context {
+  /// Only for constructors, which run before any loop does. They keep nothing of it but addresses.
+  control_core& control;
+  loop_index loop;
   util::scheduler& clock;
-  rpc::transport& peers;
+  util::mailbox& inbox;
   cluster::map_view& view;
-  cluster::gossip& gossip;
   feed::follower& feed;
   feed::outage_monitor& outage;
   sessions::session_store& sessions;
   const cluster::cluster_clock& time;
   const auth::credentials& signer;
   viewer_link& link;
-  render::compositor& compositor;
-  render::executor run;
-  std::uint32_t threads = 1;
-  placement::options placement;
   /// Hears the wait of every request that was held until its segment came.
-  std::function<void(millis)> on_wait;
-  std::function<bool()> takes_viewers = [] { return true; };
-  const render::painter_check* painter = nullptr;
+  std::function<void(millis)> on_wait = [](millis) {};
   std::vector<std::string> shared_urls;
   cluster::cdn_settings cdn;
   std::function<std::string()> cdn_secret;

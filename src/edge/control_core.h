@@ -1,0 +1,48 @@
+// The parts of delivery that an edge has once, on its control loop. Each viewer loop has a delivery_core,
+// which talks to these by posts alone. It has no sockets, threads or clock of its own, so the simulator runs
+// it whole.
+#pragma once
+
+#include "cluster/cluster_clock.h"
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "feed/follower.h"
+#include "feed/relay/outage_monitor.h"
+#include "placement/placement_service.h"
+#include "render/painter_check.h"
+#include "render/render_cache.h"
+#include "rpc/transport.h"
+#include "util/mailbox.h"
+
+namespace touchline::edge {
+
+/// All of these belong to the control loop.
+struct control_context {
+  util::scheduler& clock;
+  util::mailbox& inbox;
+  rpc::transport& peers;
+  cluster::map_view& view;
+  cluster::gossip& gossip;
+  feed::follower& feed;
+  feed::outage_monitor& outage;
+  const cluster::cluster_clock& time;
+  render::compositor& compositor;
+  render::executor run;
+  std::uint32_t threads = 1;  // that composite
+  std::uint32_t loops = 1;    // of viewers
+  placement::options placement;
+  std::function<bool()> takes_viewers = [] { return true; };
+  const render::painter_check* painter = nullptr;
+};
+
+class control_core {
+ public:
+  explicit control_core(control_context context);
+
+  [[nodiscard]] const control_context& context() const { return context_; }
+
+ private:
+  control_context context_;
+};
+
+}  // namespace touchline::edge
