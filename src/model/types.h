@@ -24,19 +24,25 @@ constexpr millis segment_period_ms = 2000;
 /// In place of a sponsor's index.
 constexpr std::uint16_t no_sponsor = 0xffff;
 
-/// A viewer's three choices, as indexes into the match's catalogue.
+/// When a viewer has the cards in the picture: always, around incidents and cues, or never.
+enum class picture_choice : std::uint8_t { cards, moments, clean };
+
+/// A viewer's choices. The first three are indexes into the match's catalogue.
 struct combination {
   std::uint16_t language = 0;
   std::uint16_t stats = 0;
   std::uint16_t sponsor = 0;
   std::uint8_t mark = 0;  // never chosen: in what a marked segment shows, the variant, counted from 1
+  picture_choice picture = picture_choice::cards;  // what a segment shows is never `moments`
 
   [[nodiscard]] constexpr std::uint64_t packed() const {
-    return std::uint64_t{mark} << 48 | std::uint64_t{language} << 32 | std::uint64_t{stats} << 16 | sponsor;
+    return static_cast<std::uint64_t>(picture) << 56 | std::uint64_t{mark} << 48 |
+           std::uint64_t{language} << 32 | std::uint64_t{stats} << 16 | sponsor;
   }
   static constexpr combination unpack(std::uint64_t bits) {
     return {static_cast<std::uint16_t>(bits >> 32), static_cast<std::uint16_t>(bits >> 16),
-            static_cast<std::uint16_t>(bits), static_cast<std::uint8_t>(bits >> 48)};
+            static_cast<std::uint16_t>(bits), static_cast<std::uint8_t>(bits >> 48),
+            static_cast<picture_choice>(bits >> 56)};
   }
   auto operator<=>(const combination&) const = default;
   template <class H>
