@@ -101,7 +101,7 @@ touchline_tests(many_edges 3)
 # A third of their time would go on the allocator and on misses of the TLB.
 set_property(TEST many_edges.1 many_edges.2 many_edges.3 APPEND PROPERTY
              ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=60000)
-set_tests_properties(many_edges.1 PROPERTIES COST 400 TIMEOUT 1800)
+set_tests_properties(many_edges.1 PROPERTIES COST 400)
 touchline_tests(cluster_processes 16 FailingOver.* later_revocations.*_starts_last)
 foreach(shard RANGE 1 16)
   set_tests_properties(cluster_processes.${shard} PROPERTIES COST 150)  # at up to 3 minutes, they start early
