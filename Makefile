@@ -10,6 +10,7 @@
 #   make bench     viewers per core, against h2o, nginx and Varnish; its parts are bench-hd, bench-small and bench-cores
 #   make bench-pixels  overlays in the picture, against encoding each with ffmpeg
 #   make package   a .deb in build/release
+#   make player    the player module as an npm package, in build
 #   make install   into PREFIX
 
 JOBS ?= $(shell scripts/jobs)
@@ -22,7 +23,7 @@ FUZZ := $(OTHER_BUILDS)/fuzz
 LINT := $(OTHER_BUILDS)/lint
 RUN_TESTS := $(RELEASE)/with_sparse_logs scripts/run-tests
 
-.PHONY: build everything demo test sanitize races fuzz lint format bench bench-hd bench-small bench-pixels package install clean
+.PHONY: build everything demo test sanitize races fuzz lint format bench bench-hd bench-small bench-pixels package player install clean
 .PHONY: configure test-tools sanitize-build races-build fuzz-build bench-build
 .NOTPARALLEL:
 
@@ -97,6 +98,9 @@ bench-pixels: configure
 package: build
 	scripts/install-packages package
 	cd $(RELEASE) && cpack
+
+player: test-tools
+	scripts/pack-player build
 
 install: build
 	cmake --install $(RELEASE) --prefix $(PREFIX)

@@ -37,6 +37,7 @@ export function busyMsOf(download, forgiven = 0) {
 /**
  * hls.js's own estimator and margins, and the class for its `abrController` setting that lends them out.
  * @param {typeof import('hls.js').default} Hls
+ * @returns {{abrController: import('hls.js').HlsConfig['abrController'], estimator: Estimator}}
  */
 export function estimatorOf(Hls) {
   /** @type {Controller} */

@@ -5,6 +5,7 @@
  * sound, of which `BufferedSegments` chooses how much to keep. hls.js's own change of track begins at the playhead, or
  * at the live edge if that is no longer listed, and then skips the hole.
  * @param {typeof import('hls.js').default} Hls
+ * @returns {import('hls.js').HlsConfig['audioStreamController']}
  */
 export function soundControllerFor(Hls) {
   const Stock = Hls.DefaultConfig.audioStreamController;

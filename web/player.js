@@ -1,6 +1,6 @@
 // Plays a Touchline session through your own hls.js.
 //
-//   import { join, play } from './player.js';
+//   import { join, play } from 'touchline-player';
 //   const session = await join({ edge, match, token, choices });
 //   const player = play({ Hls, video, session, onSegment: ({ overlay }) => draw(overlay) });
 //
@@ -21,6 +21,8 @@ export { Session, join } from "./session.js";
 
 /**
  * @typedef {import('./metadata.js').Metadata} Metadata
+ * @typedef {import('./metadata.js').Overlay} Overlay
+ * @typedef {import('./session.js').Choices} Choices
  * @typedef {import('hls.js').LoaderContext} LoaderContext
  * @typedef {import('hls.js').LoaderCallbacks<LoaderContext>} LoaderCallbacks
  */
