@@ -21,7 +21,7 @@ struct counting_deliveries : ::testing::Test {
 
   /// Part 0 is the whole.
   std::function<void()> callback(segment_number number, std::uint16_t part, std::uint16_t sponsor = 0) {
-    return counter.callback_for({.viewer = &viewer, .match = &match, .number = number, .part = part},
+    return counter.callback_for({{.viewer = &viewer, .match = &match, .number = number, .part = part}},
                                 {number, sponsor, 0});
   }
 

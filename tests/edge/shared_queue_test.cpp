@@ -213,7 +213,7 @@ TEST(slow_bursts, one_who_reaches_a_fallback_just_in_time_does_not_wait_for_what
   const millis base_ms = world[0].now_ms();
   edge::viewer_slot viewer;
   const edge::segment_request request{
-      .viewer = &viewer, .match = &feed.match(1), .wait_ends_ms = base_ms + 10'000, .has_wait = true};
+      {.viewer = &viewer, .match = &feed.match(1), .wait_ends_ms = base_ms + 10'000, .has_wait = true}};
   EXPECT_TRUE(request.lost(base_ms + promised_ms - 100));
   viewer.place.displaced = true;
   EXPECT_FALSE(request.lost(base_ms + promised_ms - 100));

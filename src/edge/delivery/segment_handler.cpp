@@ -38,50 +38,53 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
 }
 
 void segment_handler::get(const session_request& request, std::uint64_t number) {
-  auto query = read_segment_query(request);
-  if (!query) {
-    return;
+  const auto query = read_segment_query(request);
+  if (query && is_available(request, number)) {
+    admit(request, static_cast<segment_number>(number), *query);
   }
-  const viewer_slot* known = edge_.viewers.find(request.session.session);
+}
+
+bool segment_handler::is_available(const session_request& request, std::uint64_t number) {
   availability state = availability_of(request.match, number, edge_.feed.current());
   if (state == availability::unknown && !edge_.outage.cut_off() &&
       availability_of(request.match, number, true) == availability::coming) {
     state = availability::coming;  // no site has the feed, so the viewer may as well wait here
   }
-  if (state != availability::present && state != availability::coming) {
-    acknowledge(request, known);
-    refuse(request.reply, state, request.match);
-    return;
+  if (state == availability::present || state == availability::coming) {
+    return true;
   }
+  acknowledge(request, edge_.viewers.find(request.session.session));
+  refuse(request.reply, state, request.match);
+  return false;
+}
+
+void segment_handler::admit(const session_request& request, segment_number number, segment_query query) {
+  const viewer_slot* known = edge_.viewers.find(request.session.session);
   if (known == nullptr &&
       admission_.hold_hedge(request, [this, number](const session_request& again) { get(again, number); })) {
     return;
   }
-  query->cdn = cdn_use_of(request, number, *query, known);
-  viewer_slot* viewer = admission_.admit(request, static_cast<segment_number>(number), *query);
+  query.cdn = cdn_use_of(request, number, query, known);
+  viewer_slot* viewer = admission_.admit(request, number, query);
   if (viewer == nullptr) {
     return;
   }
   acknowledge(request, viewer);
   note_unclaimed(*viewer, request.match);
-  decisions_.note(request, *viewer, static_cast<segment_number>(number));
+  decisions_.note(request, *viewer, number);
   if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
     playback_.requested(request, *viewer);
   }
-  query->by_cdn = edge_.cdn.carries(*viewer, query->cdn, request.match,
-                                    {static_cast<segment_number>(number), request.track});
-  if (query->stream && !query->by_cdn && comes_in_parts(request.match, number)) {
-    query->part = 1;
-  } else {
-    query->stream = false;
-  }
-  if (query->wait_ms == 0 && !request.match.has_come(static_cast<segment_number>(number), query->part)) {
-    sender_.send_nothing_yet(request.reply, *viewer, request.match, static_cast<segment_number>(number));
+  query.by_cdn = edge_.cdn.carries(*viewer, query.cdn, request.match, {number, request.track});
+  query.stream = query.stream && !query.by_cdn && comes_in_parts(request.match, number);
+  query.part = query.stream ? 1 : query.part;
+  if (query.wait_ms == 0 && !request.match.has_come(number, query.part)) {
+    sender_.send_nothing_yet(request.reply, *viewer, request.match, number);
   } else if (viewer->requests >= max_requests_a_session) {
     request.reply.problem(429, "This session has 32 requests waiting. Ask for one segment at a time.",
                           "Retry-After: 1\r\n");
   } else {
-    hold(request, *viewer, static_cast<segment_number>(number), *query);
+    hold(request, *viewer, number, query);
   }
 }
 
@@ -117,29 +120,29 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   seats_.asked(viewer, request.match, request.track, number);
   segment_stream::owner& as_owner = *this;
   segment_request held{
-      .reply = request.reply,
-      .viewer = &viewer,
-      .match = &request.match,
-      .query = std::string(request.http.query),
-      .arrived_ms = arrived_ms,
-      .wait_ends_ms = arrived_ms + query.wait_ms,
-      .number = number,
-      .track = request.track,
-      .part = query.part,
-      .has_wait = query.has_wait,
-      // One that asks with `wait` follows the failover rules.
-      .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
-      .decrypts_every_slice =
-          request.match.info.choices().has_protection() && quirks_of(request.http).decrypts_every_slice,
-      .rewound = is_rewound(request.match, number),
-      .hops = query.hops,
-      .head_only = request.http.head_only,
-      .country = request.country,
-      .stream = query.stream
-                    ? std::make_shared<segment_stream>(edge_.clock, as_owner, arrived_ms + query.wait_ms)
-                    : nullptr,
-      .cdn = query.cdn,
-      .by_cdn = query.by_cdn};
+      {.reply = request.reply,
+       .viewer = &viewer,
+       .match = &request.match,
+       .query = std::string(request.http.query),
+       .arrived_ms = arrived_ms,
+       .wait_ends_ms = arrived_ms + query.wait_ms,
+       .number = number,
+       .track = request.track,
+       .part = query.part,
+       .has_wait = query.has_wait,
+       // One that asks with `wait` follows the failover rules.
+       .survives_reset = query.has_wait ? reset_tolerance::always : quirks_of(request.http).survives_reset,
+       .decrypts_every_slice =
+           request.match.info.choices().has_protection() && quirks_of(request.http).decrypts_every_slice,
+       .rewound = is_rewound(request.match, number),
+       .hops = query.hops,
+       .head_only = request.http.head_only,
+       .country = request.country,
+       .cdn = query.cdn,
+       .stream = query.stream
+                     ? std::make_shared<segment_stream>(edge_.clock, as_owner, arrived_ms + query.wait_ms)
+                     : nullptr}};
+  held.by_cdn = query.by_cdn;
   if (std::exchange(viewer.redirect_due, false) && !edge_.sessions.leased(viewer.lease, now_ms) &&
       try_other_replica(held, without_lease_)) {
     return;
@@ -178,8 +181,7 @@ void segment_handler::advance(id which) {
       !request.earlier_parts().has_sent(request.number, request.part - 1)) {
     request.viewer->last_slate = request.number;
   }
-  request.slate = request.needs_slate();
-  request.ads = ads_for(request);
+  request.shows = content_for(request);
   if (edge_.sessions.ended(viewer.lease)) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
@@ -240,20 +242,24 @@ bool segment_handler::lease_settled(const segment_request& request) const {
   return is_known(request) || edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
 }
 
+bool segment_handler::goes_plain(const segment_request& request) const {
+  // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
+  return (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)) ||
+         (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(request.shows.variant));
+}
+
 void segment_handler::await_object(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
+  content& shows = request.shows;
   request.now = step::await_object;
-  const auto own = request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
-  // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
-  const bool wants_plain = request.slate || request.ads ||
-                           (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)) ||
-                           (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(own));
-  const auto variant = wants_plain ? std::nullopt : own;
-  request.variant = variant.value_or(combination{});
-  request.boxes_only = request.by_cdn && variant && !request.is_audio() &&
+  const bool wants_plain = shows.slate || shows.ads || goes_plain(request);
+  if (wants_plain) {
+    shows.variant.reset();
+  }
+  request.boxes_only = request.by_cdn && shows.variant && !request.is_audio() &&
                        (!request.seal() || edge_.cdn.can_point_to(request.seal()->sealed));
-  if (wants_plain || (!variant && request.segment_exists())) {
+  if (wants_plain || (!shows.variant && request.segment_exists())) {
     cache_.get_plain(request.key(), which);
     return;
   }

@@ -1,8 +1,10 @@
 // GET {n}.m4s, or one part of it, once its token has been checked. Each step is one function:
 //
-//   get -> admit -> await_lease -> await_object -> send
-//                        ^______________|____________|    if the lease has lapsed or the preferences changed
+//   get -> admit -> hold -> advance -> await_lease -> await_object -> (the queue) -> check -> send
+//                              ^____________|__________________________________________|
+//                                 once it has the lease, or if what is ready is no longer what is due
 //
+// `advance` works out what is due (content.h), and `check` does so again at the instant of sending.
 // A request usually comes before its segment does, and does all it can ahead, so that only `send` is left for
 // the burst. At any step its `wait` can run out (on_deadline), or the feed can be lost (feed_changed).
 // A streamed response goes through those steps once for each part: see segment_stream.h.
@@ -50,6 +52,18 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   using id = util::wait_id;
   using step = segment_request::step;
 
+  /// What is to become of a request whose object is ready.
+  enum class verdict : std::uint8_t {
+    send,
+    stale,        // something else is due by now
+    ended,        // its session was revoked while it was held
+    absent_part,  // of a stream, which goes on without it
+    no_slate,     // it is blacked out, in a format that can have none
+  };
+
+  /// False if it has refused the request, since that segment is neither here nor coming.
+  bool is_available(const session_request& request, std::uint64_t number);
+  void admit(const session_request& request, segment_number number, segment_query query);
   [[nodiscard]] cdn_use cdn_use_of(const session_request& request, std::uint64_t number,
                                    const segment_query& query, const viewer_slot* viewer) const;
   void acknowledge(const session_request& request, const viewer_slot* viewer);
@@ -64,6 +78,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// No machine is expected to get a lease for it, so it is served here without preferences.
   [[nodiscard]] bool goes_without_lease(const viewer_slot& viewer) const;
   [[nodiscard]] bool lease_settled(const segment_request& request) const;
+  /// Its overlay is to be left out, whatever is due.
+  [[nodiscard]] bool goes_plain(const segment_request& request) const;
   void await_object(id which);
   void refuse_cut_off(id which);
   void finish(id which);
@@ -83,6 +99,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// False if the viewer is not to go to the CDN.
   bool shed(const delivery_queue::item& next);
   bool write(const delivery_queue::item& next) override;
+  [[nodiscard]] verdict check(const segment_request& request, const render::delivery& ready,
+                              const content& due);
   void send(id which, const render::delivery& ready);
 
   // segment_handler_deadlines.cpp: requests whose `wait`, or whose time for a lease, has run out.
@@ -114,8 +132,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// What the viewer's pod has in the segment. Nothing if the pod is not known.
   [[nodiscard]] std::optional<ad_window> ads_due(const segment_request& request,
                                                  const model::ad_break& pause) const;
-  /// Those, if this edge can show them.
-  [[nodiscard]] ad_window ads_for(const segment_request& request) const;
+  /// By the preferences last known, and without any ads that this edge cannot show.
+  [[nodiscard]] content content_for(const segment_request& request) const;
   [[nodiscard]] bool awaits_ads(const segment_request& request) const;
   /// If it does.
   void ask_for_ads(const segment_request& request, std::function<void()> done);
@@ -125,7 +143,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool follows_earlier_parts(const segment_request& request,
                                            const render::delivery& ready) const;
   [[nodiscard]] bool may_earn(const segment_request& request, const render::delivery& ready) const;
-  [[nodiscard]] bool has_right_ads(const segment_request& request, const render::delivery& ready) const;
 
   // segment_handler_streams.cpp: from one part of a streamed response to the next.
   void pass_absent_part(id which);

@@ -1,4 +1,4 @@
-// Which ads, if any, take the place of the match in one response.
+// What one response shows, and above all which ads, if any, take the place of the match.
 #include "ads/breaks.h"
 #include "ads/pod.h"
 #include "edge/cdn/cdn_overflow.h"
@@ -27,17 +27,6 @@ const model::ad_break* break_of(const segment_request& request) {
   }
   return break_of(request.viewer->place.session, *request.match, request.number,
                   request.segment_exists() ? request.seal().get() : nullptr);
-}
-
-/// Until the segment is sealed, the newest seal is the best guess. It lasts until the feed next changes.
-const model::seal& seal_of(const segment_request& request) {
-  const auto held = request.segment_exists() ? request.seal() : nullptr;
-  return held ? held->sealed : request.match->newest_seal();
-}
-
-bool track_carries_ads(const segment_request& request) {
-  const model::seal& sealed = seal_of(request);
-  return request.track >= sealed.tracks_size() || ads::carries_ads(sealed.tracks(request.track));
 }
 
 /// A segment's later parts would not decode unless they followed the earlier ones. The CDN has no ads.
@@ -91,17 +80,19 @@ std::optional<ad_window> segment_handler::ads_due(const segment_request& request
   return pod ? std::optional(ads::window_of(all, pause, *pod, request.number)) : std::nullopt;
 }
 
-ad_window segment_handler::ads_for(const segment_request& request) const {
-  const model::ad_break* pause = break_of(request);
-  if (pause == nullptr || request.slate || request.ads_failed || !track_carries_ads(request) ||
-      !takes_ads(request)) {
-    return {};
+content segment_handler::content_for(const segment_request& request) const {
+  viewer_slot& viewer = *request.viewer;
+  const model::catalogue& choices = request.match->info.choices();
+  const model::seal& sealed = request.seal_or_guess();
+  viewing who{viewer.place.session, edge_.sessions.last_known(viewer.lease).choice, request.country,
+              request.needs_slate()};
+  if (const model::ad_break* pause = break_of(request);
+      pause != nullptr && !request.ads_failed && takes_ads(request)) {
+    render::source_key key = request.key().source;
+    key.ads = ads_due(request, *pause).value_or(ad_window{});
+    who.ads = cache_.creatives().can_show(key, choices.advertising(), sealed) ? key.ads : ad_window{};
   }
-  render::source_key key = request.key().source;
-  key.ads = ads_due(request, *pause).value_or(ad_window{});
-  return cache_.creatives().can_show(key, request.match->info.choices().advertising(), seal_of(request))
-             ? key.ads
-             : ad_window{};
+  return content_of(choices, sealed, request.number, request.track, who, viewer.turn);
 }
 
 bool segment_handler::awaits_ads(const segment_request& request) const {
@@ -123,10 +114,6 @@ bool segment_handler::may_earn(const segment_request& request, const render::del
   const model::ad_break* pause = break_of(request);
   return pause == nullptr || (ready.ads == ads_due(request, *pause) &&
                               decisions_.knows_pod(request.viewer->place.session.session, *pause));
-}
-
-bool segment_handler::has_right_ads(const segment_request& request, const render::delivery& ready) const {
-  return ready.ads == ads_for(request) && (request.viewer->quorum_lost || !awaits_ads(request));
 }
 
 // Another edge is taken to have sent what was due. If it did not, an ad still decodes, by its lead-in.

@@ -12,8 +12,8 @@ void segment_handler::on_session_changed(sessions::lease_id lease) {
   viewer->place.choice = edge_.sessions.last_known(lease).choice;
   const segment_request* request = held_.find(viewer->newest_request);
   const bool ended = edge_.sessions.ended(lease);
-  if (request != nullptr && (ended || (!request->segment_exists() &&
-                                       request->variant_for(viewer->place.choice) != request->variant))) {
+  if (request != nullptr &&
+      (ended || (!request->segment_exists() && content_for(*request) != request->shows))) {
     advance(viewer->newest_request);
   } else if (ended) {
     edge_.viewers.release(*viewer);

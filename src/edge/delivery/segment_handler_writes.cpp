@@ -21,7 +21,7 @@ bool is_behind_stock_players(const segment_request& request) {
 
 /// Its answer takes next to none of the link. The CDN has no ads or slates.
 bool points_to_cdn(const segment_request& request) {
-  return request.by_cdn && !request.ads && !request.slate;
+  return request.by_cdn && !request.shows.ads && !request.shows.slate;
 }
 
 }  // namespace
@@ -189,7 +189,7 @@ bool segment_handler::divert(const delivery_queue::item& next) {
     viewer.came_from = edge_.view.self();
     edge_.placement.lost_place();
   }
-  return request.now != step::await_lease && request.variant == next.requested &&
+  return request.now != step::await_lease && request.variant() == next.requested &&
          (follow_move(next.request) || shed(next));
 }
 
@@ -197,7 +197,7 @@ bool segment_handler::write(const delivery_queue::item& next) {
   segment_request& request = *held_.find(next.request);
   if (!next.ready) {
     on_wait_over(next.request);
-  } else if (request.now == step::await_lease || request.variant != next.requested) {
+  } else if (request.now == step::await_lease || request.variant() != next.requested) {
     return false;
   } else if (shed(next)) {
     return !held_.parked(next.request);
@@ -216,36 +216,58 @@ bool segment_handler::write(const delivery_queue::item& next) {
   return !held_.parked(next.request);
 }
 
+segment_handler::verdict segment_handler::check(const segment_request& request, const render::delivery& ready,
+                                                const content& due) {
+  if (is_revoked(edge_, request.viewer->place.session)) {
+    return verdict::ended;
+  }
+  if (request.stream && request.lacks_part()) {
+    return verdict::absent_part;
+  }
+  if (ready.slate && ready.body.empty() && due.slate && cache_.has_no_slate(request.key().source)) {
+    return verdict::no_slate;
+  }
+  const bool ads_settled = request.viewer->quorum_lost || !awaits_ads(request);
+  return ads_settled && ready.ads == due.ads && ready.slate == due.slate ? verdict::send : verdict::stale;
+}
+
 void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
   request.ads_failed |= ready.ads && ready.body.empty();
-  request.may_earn = may_earn(request, ready);
-  const bool right_ads = has_right_ads(request, ready);
-  request.by_cdn &= !(right_ads && ready.ads);  // the CDN has no ads
-  if (right_ads && !follows_earlier_parts(request, ready)) {
+  const content due = content_for(request);
+  verdict next = check(request, ready, due);
+  request.by_cdn &= next != verdict::send || !ready.ads;  // the CDN has no ads
+  if (next == verdict::send && !follows_earlier_parts(request, ready)) {
     request.viewer->last_slate = request.number;
+    next = ready.slate ? verdict::send : verdict::stale;
   }
-  const bool was_open = request.reply.open();
-  if (is_revoked(edge_, request.viewer->place.session)) {
-    refuse_ended(request.reply);  // it was revoked while the request was held
-    finish(which);
-  } else if (request.stream && request.lacks_part()) {
-    pass_absent_part(which);
-  } else if (ready.slate && ready.body.empty() && request.needs_slate() &&
-             cache_.has_no_slate(request.key().source)) {
-    refuse_blacked_out(request.reply, request.country);
-    finish(which);
-  } else if (right_ads && sender_.send(request, ready)) {
-    if (request.in_turn && was_open) {
-      request.viewer->seat.of(request.is_audio())
-          .turns.take(*request.match, request.number, request.part, edge_.clock.now_ms());
-    }
-    finish(which);
-  } else {
-    request.redraws |= needs_redrawing(request, ready);
-    held_.set_deadline(which, request.wait_ends_ms);
-    advance(which);
+  const bool takes_turn = request.in_turn && request.reply.open();
+  switch (next) {
+    case verdict::ended:
+      refuse_ended(request.reply);
+      break;
+    case verdict::absent_part:
+      pass_absent_part(which);
+      return;
+    case verdict::no_slate:
+      refuse_blacked_out(request.reply, request.country);
+      break;
+    case verdict::send:
+      if (sender_.send(request, ready, due, may_earn(request, ready))) {
+        if (takes_turn) {
+          request.viewer->seat.of(request.is_audio())
+              .turns.take(*request.match, request.number, request.part, edge_.clock.now_ms());
+        }
+        break;
+      }
+      [[fallthrough]];
+    case verdict::stale:
+      request.redraws |= needs_redrawing(request, ready);
+      held_.set_deadline(which, request.wait_ends_ms);
+      advance(which);
+      return;
   }
+  finish(which);
 }
 
 }  // namespace touchline::edge

@@ -1,8 +1,6 @@
 #include "edge/delivery/segment_request.h"
 
 #include "edge/delivery/availability.h"
-#include "overlay/input/sponsors.h"
-#include "pixels/mark.h"
 
 namespace touchline::edge {
 
@@ -32,19 +30,9 @@ bool segment_request::lost(millis now_ms) const {
   return now_ms > wait_ends_ms + answer_within_ms && reply.client_seen_to_go();
 }
 
-std::optional<combination> segment_request::variant_for(combination chosen) const {
-  if (is_audio()) {
-    return combination{};
-  }
-  const model::catalogue& choices = match->info.choices();
-  const auto held = segment_exists() ? seal() : match->find(newest(*match));
-  const model::seal& sealed = held ? held->sealed : model::seal::default_instance();
-  auto shown = overlay::shown_combination(choices, sealed, number, chosen, viewer->place.session, country,
-                                          viewer->turn);
-  if (shown) {
-    shown->mark = pixels::mark_variant(sealed.mark_key(), viewer->place.session.session, number);
-  }
-  return shown;
+const model::seal& segment_request::seal_or_guess() const {
+  const auto held = segment_exists() ? seal() : nullptr;
+  return held ? held->sealed : match->newest_seal();
 }
 
 }  // namespace touchline::edge

@@ -3,6 +3,7 @@
 
 #include "edge/access.h"
 #include "edge/delivery/answer_deadlines.h"
+#include "edge/delivery/content.h"
 #include "edge/delivery/segment_stream.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/routes/player_quirks.h"
@@ -13,13 +14,9 @@
 
 namespace touchline::edge {
 
-struct segment_request {
-  enum class step : std::uint8_t {
-    await_lease,   // the segment exists, and the viewer's preferences are being confirmed
-    await_object,  // the cache has it as a waiter
-    send,          // its response is ready, and waits behind those who can still be on time
-  };
-
+/// What was asked for, and by what kind of player. It is fixed once the request is held, but that a stream
+/// goes on to its next part.
+struct segment_ask {
   http::response_handle reply;
   viewer_slot* viewer = nullptr;
   const feed::match* match = nullptr;
@@ -29,28 +26,39 @@ struct segment_request {
   segment_number number = 0;
   track_id track = 0;
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
-  combination variant;     // what it waits for
-  step now = step::await_object;
   bool has_wait = false;
   reset_tolerance survives_reset = reset_tolerance::always;
-  bool redraws = false;               // as in render::source_key
-  bool slate = false;                 // likewise
   bool decrypts_every_slice = false;  // as in player_quirks, if the match is protected
-  bool early = false;                 // it came before the segment did
   bool rewound = false;               // see is_rewound(). It gets only what live viewers leave.
-  std::uint8_t hops = 0;    // times that machines have redirected it, for want of a lease or of room
-  ad_window ads;            // as in render::source_key
-  bool ads_failed = false;  // so it gets the match
-  bool may_earn = true;     // a receipt
+  std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
   bool head_only = false;
   country_code country;
-  std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
   cdn_use cdn = cdn_use::cannot;
+  std::shared_ptr<segment_stream> stream;  // null unless its part is one of a streamed response
+};
+
+struct segment_request : segment_ask {
+  /// The steps of segment_handler.h at which a request can wait.
+  enum class step : std::uint8_t {
+    await_lease,   // the segment exists, and the viewer's preferences are being confirmed
+    await_object,  // the cache has it as a waiter
+    send,          // its response is ready, and waits behind those who can still be on time
+  };
+
+  step now = step::await_object;
+
+  // What it waits for.
+  content shows;
+  bool ads_failed = false;  // so it gets the match
+  bool redraws = false;     // as in render::source_key
+  bool by_cdn = false;      // the answer says where its video is, in place of holding it
+  bool boxes_only = false;  // so it has asked for a composite with no video
+
+  // Its place among the others.
+  bool early = false;         // it came before the segment did
+  bool beside_burst = false;  // it exists, but is not among the live pictures that the link has yet to carry
   bool in_turn = false;       // it takes one of its viewer's turns
   bool left_behind = false;   // its viewer waits at the live edge, and only for what is spare
-  bool by_cdn = false;        // the answer says where its video is, in place of holding it
-  bool beside_burst = false;  // it exists, but is not among the live pictures that the link has yet to carry
-  bool boxes_only = false;    // so it has asked for a composite with no video
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {
@@ -58,10 +66,12 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const {
-    return {{match->info.id(), number, track, part, redraws, slate, decrypts_every_slice && has_bands(), ads,
-             boxes_only},
-            variant};
+    return {{match->info.id(), number, track, part, redraws, shows.slate, decrypts_every_slice && has_bands(),
+             shows.ads, boxes_only},
+            variant()};
   }
+  /// The one under which the cache and the queue know it, even if it waits for plain.
+  [[nodiscard]] combination variant() const { return shows.variant.value_or(combination{}); }
   [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
   [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }
@@ -89,9 +99,8 @@ struct segment_request {
   [[nodiscard]] millis age_ms(millis now_ms) const;
   /// No answer can be in time any more, or its viewer has given up.
   [[nodiscard]] bool lost(millis now_ms) const;
-  /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best
-  /// guess.
-  [[nodiscard]] std::optional<combination> variant_for(combination chosen) const;
+  /// Until the segment is sealed, the newest seal is the best guess. It lasts until the feed next changes.
+  [[nodiscard]] const model::seal& seal_or_guess() const;
   [[nodiscard]] answer_deadlines::waiting waiting(millis now_ms) const {
     return {wait_ends_ms, segment_exists(), now == step::await_object, age_ms(now_ms), now == step::send};
   }

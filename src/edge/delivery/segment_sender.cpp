@@ -112,12 +112,10 @@ segment_sender::segment_sender(const edge_context& edge, load_controller& load, 
       responses_(edge),
       deliveries_(edge.clock, edge.sessions, std::move(on_delivery)) {}
 
-bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
+bool segment_sender::send(const segment_request& request, const render::delivery& ready, const content& due,
+                          bool may_earn) {
   const viewer_slot& viewer = *request.viewer;
   const auto seal = request.seal();
-  if (ready.slate != request.needs_slate()) {
-    return false;
-  }
   if (refuse_missing(edge_, request, ready, seal.get())) {
     return true;
   }
@@ -147,21 +145,21 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     refuse_not_current(request.reply);
     return true;
   }
-  if ((!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) ||
-      needs_redrawing(request, ready) ||
+  if ((!plain && (!chosen || due.variant != ready.variant)) || needs_redrawing(request, ready) ||
       (ready.boxes_only && !(request.by_cdn && edge_.cdn.can_point_to(seal->sealed)))) {
     return false;
   }
   if (!admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
     return true;
   }
-  send_video(request, ready, *seal, chosen, now_ms);
+  send_video(request, ready, *seal, chosen, may_earn, now_ms);
   return true;
 }
 
 void segment_sender::send_video(const segment_request& request, const render::delivery& ready,
                                 const feed::held_seal& seal,
-                                const std::optional<sessions::preferences>& chosen, millis now_ms) {
+                                const std::optional<sessions::preferences>& chosen, bool may_earn,
+                                millis now_ms) {
   viewer_slot& viewer = *request.viewer;
   viewer.quorum_lost = !chosen;
   viewer.in_ads = static_cast<bool>(ready.ads);
@@ -175,7 +173,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
     shown = ads::play_of(request.match->info.choices().advertising(), ready.ads, request.number)
                 .receipt_for(request.number);
   }
-  if (!request.may_earn || !viewer.earns(request.number)) {
+  if (!may_earn || !viewer.earns(request.number)) {
     shown.reset();
   }
   if (ready.slate) {
@@ -313,8 +311,8 @@ void segment_sender::count_segment(const segment_request& request, const feed::h
   }
   load_.segment_sent(seal.sealed.duration_ms(),
                      live && !request.rewound ? std::optional(wait_ms) : std::nullopt, plain);
-  slates_.Increment(request.slate ? 1 : 0);
-  stats_.sent(request, plain && !request.slate, request.early ? std::optional(wait_ms) : std::nullopt);
+  slates_.Increment(request.shows.slate ? 1 : 0);
+  stats_.sent(request, plain && !request.shows.slate, request.early ? std::optional(wait_ms) : std::nullopt);
 }
 
 void segment_sender::send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,

@@ -22,8 +22,8 @@ class segment_sender {
   segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats,
                  delivery_counter::listener on_delivery);
 
-  /// False if it has not answered: the lease has lapsed or names another variant, or it needs_redrawing().
-  bool send(const segment_request& request, const render::delivery& ready);
+  /// False if it has not answered: the lease has lapsed or another variant is `due`, or it needs_redrawing().
+  bool send(const segment_request& request, const render::delivery& ready, const content& due, bool may_earn);
   /// For a stream whose segment has closed with the parts that it has sent.
   void end_stream(const segment_request& request);
   /// The 204 for a `wait` that has run out.
@@ -34,7 +34,7 @@ class segment_sender {
   /// A machine that is slow says so, and how long to wait for the segment that is `wanted` next.
   void add_load(http::response& response, const feed::match& match, segment_number wanted);
   void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
-                  const std::optional<sessions::preferences>& chosen, millis now_ms);
+                  const std::optional<sessions::preferences>& chosen, bool may_earn, millis now_ms);
   /// If the request's media is to come from the CDN, takes it out of the response, and says where it is.
   bool point_to_cdn(http::response& response, const segment_request& request, const render::delivery& ready,
                     const feed::held_seal& seal);

@@ -135,7 +135,7 @@ void playback_monitor::sent(const segment_request& request, bool plain, std::opt
   if (wait_ms && *wait_ms > on_time_ms) {
     of.match->set_slow(of.match->slow() + 1);
     note(of, event_kind::slow, static_cast<std::uint32_t>(*wait_ms));
-  } else if (plain || request.slate) {
+  } else if (plain || request.shows.slate) {
     note(of, plain ? event_kind::plain : event_kind::blackout);
   }
 }
