@@ -6,15 +6,10 @@
 #include <absl/time/clock.h>
 #include <fmt/format.h>
 
-#include "admin/assets.h"
 #include "admin/audience_routes.h"
 #include "admin/impression_routes.h"
 #include "admin/required_keys.h"
 #include "model/session_text.h"
-#include "overlay/descriptors.h"
-#include "overlay/input/catalogue.h"
-#include "overlay/input/looks.h"
-#include "overlay/input/sponsors.h"
 #include "sessions/model/record.h"
 #include "util/json.h"
 #include "util/metrics.h"
@@ -48,42 +43,6 @@ void serve_health(const http::response_handle& reply, const node_facts& node, bo
   } else {
     reply.json(200, R"({"healthy":true})", clocks);
   }
-}
-
-void serve_page(const http::response_handle& reply, const asset& page) {
-  reply.respond({.content_type = page.content_type,
-                 .headers = "Cache-Control: no-cache\r\nX-Content-Type-Options: nosniff\r\n"
-                            "Access-Control-Allow-Origin: *\r\nReferrer-Policy: no-referrer\r\n",
-                 .body = page.bytes});
-}
-
-/// Whether a match's path names its catalogue, its sponsors, its looks or its result.
-bool is_description(const path_parts& path) {
-  constexpr std::array aspects{"sponsors", "result", "players", "theme", "teams"};
-  return path.size() == 3 || (path.size() == 4 && std::ranges::count(aspects, path[3]) != 0);
-}
-
-/// `aspect` is what follows the match's name in the path.
-std::string describe(const model::match_info& match, std::string_view aspect,
-                     const auth::allow_list& allowed) {
-  if (aspect == "sponsors") {
-    return overlay::sponsors_json(
-        match, [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); },
-        allowed && allowed->empty());
-  }
-  if (aspect.empty() || aspect == "result") {
-    return aspect.empty() ? overlay::catalogue_json(match.choices()) : overlay::result_json(match);
-  }
-  const model::looks looks = overlay::looks_of(match.choices());
-  if (aspect == "teams") {
-    return util::dump(overlay::teams_json(looks, match.name(), {}));
-  }
-  return util::dump(aspect == "players" ? overlay::players_body(looks) : overlay::theme_body(looks));
-}
-
-bool is_image(const path_parts& path) {
-  return path.size() == 6 &&
-         ((path[3] == "sponsors" && path[5] == "logo") || (path[3] == "teams" && path[5] == "crest"));
 }
 
 }  // namespace
@@ -165,10 +124,12 @@ void routes::handle_write(const http::request& request, const path_parts& path,
 }
 
 void routes::handle(const http::request& request, http::response_handle reply) {
+  if (descriptions_.handle(request, reply)) {
+    return;
+  }
   const path_parts path = split_path(request.path);
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
   const bool of_impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
-  const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
   // Load balancers check with any method, and HAProxy's default is `OPTIONS /`.
   if (request.path == "/healthz" || request.path == "/readyz" ||
       (request.path == "/" && request.verb == http::method::other)) {
@@ -177,14 +138,8 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     handle_write(request, path, reply);
   } else if (request.path == health_metrics_path) {
     reply.respond({.content_type = metrics_type, .body = util::metrics_text(health_metrics)});
-  } else if (page) {
-    serve_page(reply, *page);
   } else if (path.empty()) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
-  } else if (of_match && is_description(path)) {
-    catalogue(request, path, reply);
-  } else if (of_match && is_image(path) && node_.read_blob) {
-    logo(request, path, reply);
   } else if (of_match && path.size() == 5 && path[3] == "sessions") {
     find_session(request, path, reply);
   } else if (!of_impressions && request.path != "/metrics" && request.path != "/v1/status") {
@@ -197,43 +152,6 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     node_.status(reply);
   } else {
     impressions(request, path, reply);
-  }
-}
-
-void routes::logo(const http::request& request, const path_parts& path, const http::response_handle& reply) {
-  const auto hash_in = [is_crest = path[3] == "teams", owner = http::percent_decoded(path[4])](
-                           const model::match_info& match) { return image_hash(match, is_crest, owner); };
-  const std::string version = request.parameter("v").value_or("");
-  const auto serve = [this, reply, hash_in, version](const model::match_info& match) {
-    serve_image(reply, hash_in(match), version, node_.read_blob);
-  };
-  // A logo that is asked for by its hash is right however old the copy is.
-  node_.with_match(path[2], freshness::any, reply, [=, this](const model::match_info& match) {
-    if (is_version_of(hash_in(match), version)) {
-      serve(match);
-    } else {
-      node_.with_match(match.name(), freshness::since_request, reply, serve);
-    }
-  });
-}
-
-void routes::catalogue(const http::request& request, const path_parts& path, http::response_handle reply) {
-  const auto serve = [this, name = std::string(path[2]),
-                      aspect = std::string(path.size() == 4 ? path[3] : ""),
-                      reply](const auth::allow_list& allowed) {
-    node_.with_match(name, freshness::current, reply,
-                     [reply, aspect, allowed](const model::match_info& match) {
-                       reply.json(200, describe(match, aspect, allowed),
-                                  fmt::format("{}Touchline-State: {}\r\n", http::no_store,
-                                              match.ended_ms() == 0 ? "open" : "ended"));
-                     });
-  };
-  if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer()) ||
-      secrets_.publisher_token.accepts(request.bearer())) {
-    serve(std::nullopt);
-  } else {
-    members_.authorise(request.bearer(), path[2], reply,
-                       [serve](const auth::member& member) { serve(member.sponsors); });
   }
 }
 

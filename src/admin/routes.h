@@ -6,7 +6,7 @@
 #include <functional>
 #include <string_view>
 
-#include "admin/match_images.h"
+#include "admin/description_routes.h"
 #include "auth/sign_in.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
@@ -47,10 +47,7 @@ struct node_facts {
   std::function<std::string()> problem;
   const cluster::cluster_clock& time;
   const cluster::map_view& view;
-  /// Calls back, now or shortly, with the match. If there is none it answers 404 or 503 itself instead.
-  std::function<void(std::string_view name, freshness needed, http::response_handle,
-                     std::function<void(const model::match_info&)>)>
-      with_match;
+  match_finder with_match;
   /// How long ago the node's copy of the matches was confirmed.
   std::function<millis()> matches_age_ms;
   /// Answers GET /v1/status.
@@ -75,8 +72,6 @@ class routes {
 
  private:
   void handle_write(const http::request& request, const path_parts& path, const http::response_handle& reply);
-  void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
-  void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
   /// These two check the token and read the request. If they give nothing, they have answered it.
   [[nodiscard]] std::optional<session_id> operators_session(const http::request& request,
                                                             const path_parts& path,
@@ -95,6 +90,7 @@ class routes {
   auth::sign_in& members_;
   sessions::accounts& accounts_;
   node_facts node_;
+  description_routes descriptions_{secrets_, members_, node_.with_match, node_.read_blob};
 };
 
 }  // namespace touchline::admin

@@ -24,7 +24,6 @@ constexpr millis max_feed_lag_ms = 2000;
 struct reading {
   millis at_ms = 0;
   edge_figures figures;
-  wait_histogram waits;
 };
 
 struct held_request {
@@ -34,6 +33,9 @@ struct held_request {
 
 /// Lacking the feed is left out, as the origins may be to blame.
 std::string problem_of(const edge_figures& figures) {
+  if (figures.has_stuck_loop) {
+    return std::string(stuck_loop_problem);
+  }
   if (figures.disk_failing) {
     return "Its disk is full, slow or broken, so it confirms nothing.";
   }
@@ -104,8 +106,9 @@ status_report summarise(const std::deque<reading>& window) {
   for (const auto& [match, counted] : now.figures.matches) {
     (*report.mutable_matches())[match] = audience_in(window, match);
   }
-  for (std::size_t i = 0; i < now.waits.buckets.size(); ++i) {
-    report.add_waits(static_cast<std::uint32_t>(now.waits.buckets[i] - before.waits.buckets[i]));
+  for (std::size_t i = 0; i < now.figures.waits.buckets.size(); ++i) {
+    report.add_waits(
+        static_cast<std::uint32_t>(now.figures.waits.buckets[i] - before.figures.waits.buckets[i]));
   }
   while (!report.waits().empty() && *report.waits().rbegin() == 0) {
     report.mutable_waits()->RemoveLast();
@@ -132,7 +135,7 @@ std::string protocol_problem(const cluster::map_view& view, const rpc::peer_prot
 
 struct edge_status::state {
   void report() {
-    readings.push_back({clock.now_ms(), figures(), waits});
+    readings.push_back({clock.now_ms(), figures()});
     if (readings.size() > window_reports + 1) {
       readings.pop_front();
     }
@@ -183,7 +186,6 @@ struct edge_status::state {
   prometheus::Gauge& has_problem =
       util::gauge("touchline_edge_problem", "1 while the status lists this machine as unhealthy.");
   util::timer reporting{clock};
-  wait_histogram waits;
   std::deque<reading> readings;
   std::string snapshot;
   millis fresh_until_ms = 0;
@@ -192,9 +194,10 @@ struct edge_status::state {
 };
 
 edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::map_view& view,
-                         cluster::keys& keys, std::function<edge_figures()> figures)
+                         cluster::keys& keys, std::function<edge_figures()> figures, refresher refresh)
     : state_(new state{clock, gossip, view, keys, std::move(figures)}) {
-  state_->reporting.every(status_period_ms, [this] { state_->report(); });
+  state_->reporting.every(status_period_ms,
+                          [this, refresh = std::move(refresh)] { refresh([this] { state_->report(); }); });
   gossip.on_broadcast(cluster::topic::status,
                       [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
   gossip.on_broadcast(cluster::topic::keys, [this](node_id from, std::string_view bytes) {
@@ -205,10 +208,6 @@ edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip, const 
 }
 
 edge_status::~edge_status() = default;
-
-void edge_status::record_wait(millis wait_ms) {
-  state_->waits.record(wait_ms);
-}
 
 const required_keys& edge_status::required() const {
   return state_->required;

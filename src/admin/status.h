@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "admin/required_keys.h"
+#include "admin/wait_histogram.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
 #include "http/http_server.h"
@@ -21,6 +22,9 @@ namespace touchline::admin {
 
 constexpr millis status_period_ms = 1000;
 constexpr std::size_t max_held_status_requests = 64;
+constexpr std::string_view stuck_loop_problem =
+    "One of this edge's loops has not run for a second. Check its host's cores, and restart it if that "
+    "lasts.";
 
 /// What an edge says of itself. Counts run from the start of the process.
 struct edge_figures {
@@ -36,6 +40,9 @@ struct edge_figures {
   std::uint64_t plain_sent = 0;
   std::uint64_t joins = 0;
   std::uint64_t joins_refused = 0;
+  /// Of held requests, from their base reaching the site to their answer.
+  wait_histogram waits;
+  bool has_stuck_loop = false;
   bool current = false;
   bool cut_off = false;  // see feed/relay/outage_monitor.h
   /// From the sealing of a running match's newest segment to its arrival here.
@@ -59,13 +66,16 @@ std::string protocol_problem(const cluster::map_view& view, const rpc::peer_prot
 
 class edge_status {
  public:
-  /// `figures` is called a few times a second.
-  edge_status(util::scheduler& clock, cluster::gossip& gossip, const cluster::map_view& view,
-              cluster::keys& keys, std::function<edge_figures()> figures);
+  /// Brings the figures up to date, and then calls back, now or shortly.
+  using refresher = std::function<void(std::function<void()>)>;
+
+  /// `figures` is called a few times a second, and `refresh` before each report.
+  edge_status(
+      util::scheduler& clock, cluster::gossip& gossip, const cluster::map_view& view, cluster::keys& keys,
+      std::function<edge_figures()> figures,
+      refresher refresh = [](const std::function<void()>& done) { done(); });
   ~edge_status();
 
-  /// How long a held request waited, from its base reaching the site to its answer. One increment.
-  void record_wait(millis wait_ms);
   [[nodiscard]] bool missed_a_rotation() const { return required().missed(); }
   [[nodiscard]] const required_keys& required() const;
   /// What this edge says of its keys to another that lacks the feed.

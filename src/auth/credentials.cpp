@@ -143,6 +143,17 @@ std::string decode(std::string_view text) {
 
 }  // namespace
 
+std::optional<session_id> session_named_in(std::string_view token) {
+  constexpr std::size_t groups = (offsetof(token_fields, match) + 2) / 3;
+  const std::string bytes = decode(token.substr(0, 4 * groups));
+  if (bytes.size() != 3 * groups) {
+    return std::nullopt;
+  }
+  std::string_view rest = bytes;
+  const session_fields named = take<token_fields>(rest).session;
+  return session_id{named.shard, named.join_epoch, named.random};
+}
+
 std::string credentials::token_for(const session_claims& session) const {
   const country_fields where =
       session.located.known() ? country_fields{session.located, 1} : country_fields{session.country};

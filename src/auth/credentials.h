@@ -12,6 +12,9 @@
 
 namespace touchline::auth {
 
+/// The session that a token names, whoever made the token. It is only good for choosing who is to check it.
+std::optional<session_id> session_named_in(std::string_view token);
+
 class credentials {
  public:
   /// The keys are 32 bytes each. The first signs, and any is accepted. The list may change between calls.

@@ -16,7 +16,6 @@ namespace {
 constexpr millis refresh_period_ms = 60'000;
 constexpr millis retry_ms = 5000;
 constexpr millis min_fetch_gap_ms = 1000;
-constexpr std::size_t max_waiting = 10'000;
 
 std::string download(const cluster::sign_in_settings& settings) {
   static const auto& loaded = util::load_module<downloader>("downloader", "jwks_url");
@@ -24,6 +23,7 @@ std::string download(const cluster::sign_in_settings& settings) {
 }
 
 struct fetch_result {
+  std::string document;
   std::vector<public_key> keys;
   std::string failure;
 };
@@ -51,7 +51,7 @@ fetch_result fetch_and_save(const cluster::sign_in_settings& settings, const std
       log::warn("the identity provider has no RS256 or ES256 key, so none of its tokens is accepted");
     }
     save(document, copy);
-    return {.keys = std::move(*keys)};
+    return {.document = document, .keys = std::move(*keys)};
   } catch (const std::runtime_error& error) {
     log::warn("cannot refresh the identity provider's keys", {{"cause", error.what()}});
     return {.failure = error.what()};
@@ -69,7 +69,8 @@ jwks_cache::jwks_cache(io::loop& loop, const cluster::sign_in_settings& settings
       timer_(loop),
       thread_(loop, 1, "jwks") {
   if (std::filesystem::exists(saved_copy_)) {
-    keys_ = parse_key_set(util::read_file(saved_copy_)).value_or(keys_);
+    document_ = util::read_file(saved_copy_);
+    keys_ = parse_key_set(document_).value_or(keys_);
   }
   fetch();
 }
@@ -78,11 +79,15 @@ bool jwks_cache::refresh(std::function<void()> done) {
   if (waiting_.size() >= max_waiting) {
     return false;
   }
+  after_next_fetch(std::move(done));
+  return true;
+}
+
+void jwks_cache::after_next_fetch(std::function<void()> done) {
   waiting_.push_back(std::move(done));
   if (!fetching_ && waiting_.size() == 1) {
     schedule(min_fetch_gap_ms);
   }
-  return true;
 }
 
 void jwks_cache::schedule(millis delay_ms) {
@@ -100,11 +105,15 @@ void jwks_cache::fetch() {
                 failing.Set(result->keys.empty() ? 1 : 0);
                 if (failure_.empty()) {
                   keys_ = std::move(result->keys);
+                  document_ = std::move(result->document);
                 }
                 fetching_ = false;
                 fetched_ms_ = loop_.now_ms();
                 const millis idle_ms = failure_.empty() ? refresh_period_ms : retry_ms;
                 schedule(waiting_.empty() ? idle_ms : min_fetch_gap_ms);
+                for (const auto& on_fetch : watchers_) {
+                  on_fetch();
+                }
                 for (const auto& done : served) {
                   done();
                 }

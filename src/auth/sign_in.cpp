@@ -35,25 +35,26 @@ bool answered_if_shut_out(const cluster::map_view& view, member_id member,
   return revoked;
 }
 
-sign_in::sign_in(const cluster::node_context& node) : node_(node) {
+sign_in::sign_in(const cluster::node_context& node)
+    : sign_in(node.settings, node.settings.secrets, node.view, node.time, nullptr) {
   if (!node.settings.sign_in.jwks_url.empty()) {
-    provider_.emplace(node.loop, node.settings.sign_in, node.settings.data_dir);
+    cache_ = std::make_unique<jwks_cache>(node.loop, node.settings.sign_in, node.settings.data_dir);
+    provider_ = cache_.get();
   }
 }
 
 void sign_in::check(std::string_view token, std::string_view match, const http::response_handle& reply,
                     const on_member& allowed, bool may_refresh) {
-  const std::optional<millis> now_ms = node_.time.now_ms();
+  const std::optional<millis> now_ms = time_.now_ms();
   if (!now_ms) {
     refuse_for_now(reply, "it has not learned the cluster's time yet");
     return;
   }
-  const cluster::node_settings& settings = node_.settings;
-  const auto result =
-      read_member_token(token, {settings.sign_in, settings.owner.cluster_id, settings.secrets.member_secrets,
-                                provider_ ? provider_->keys() : std::span<const public_key>(), *now_ms});
+  const auto result = read_member_token(
+      token, {settings_.sign_in, settings_.owner.cluster_id, secrets_.member_secrets,
+              provider_ != nullptr ? provider_->keys() : std::span<const public_key>(), *now_ms});
   if (const auto* found = std::get_if<member>(&result)) {
-    if (answered_if_shut_out(node_.view, found->id, reply)) {
+    if (answered_if_shut_out(view_, found->id, reply)) {
       return;
     }
     if (allows(found->matches, match)) {

@@ -40,8 +40,8 @@ std::size_t flight_bytes(std::size_t bytes, const io::tcp_progress& path) {
 
 }  // namespace
 
-send_window::send_window(util::scheduler& clock, std::uint32_t max_mbit_s)
-    : clock_(clock), timer_(clock, util::priority::writes), max_mbit_s_(max_mbit_s) {
+send_window::send_window(util::scheduler& clock, std::uint32_t max_mbit_s, std::shared_ptr<stated_pace> link)
+    : clock_(clock), timer_(clock, util::priority::writes), max_mbit_s_(max_mbit_s), link_(std::move(link)) {
   set_link_rate(0);
 }
 
@@ -101,7 +101,9 @@ void send_window::charge_segment(connection& to, std::size_t bytes, millis now_m
   to.cap_pace(slot_ms > pace_lead_ms ? std::optional(1 / ms_per_byte(bytes)) : std::nullopt);
   slot_ms_per_byte_ = ms_per_byte(bytes);
   // Turns that came while the hypervisor had this core are made up for.
-  paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms) - model_.host_delay_ms()) + slot_ms;
+  const double from_ms = static_cast<double>(now_ms) - model_.host_delay_ms();
+  paced_until_ms_ = std::max(paced_until_ms_, from_ms) + slot_ms;
+  link_->all.take(from_ms, static_cast<double>(bytes) * least_ms_per_byte_);
 }
 
 void send_window::charge_answer(std::size_t bytes, millis now_ms) {
@@ -115,6 +117,7 @@ void send_window::charge_answer(std::size_t bytes, millis now_ms) {
   heads_until_ms_ = std::max(heads_until_ms_, static_cast<double>(now_ms)) + (2 * head_ms);
   paced_until_ms_ =
       std::max(paced_until_ms_, static_cast<double>(now_ms)) + std::min(size * ms_per_byte(bytes), head_ms);
+  link_->all.take(static_cast<double>(now_ms), std::min(size * least_ms_per_byte_, head_ms));
 }
 
 void send_window::sending(connection& to, std::uint64_t serial, std::size_t bytes, traffic_class traffic,
@@ -197,7 +200,7 @@ bool send_window::is_open(millis early_ms) {
   if (model_.pauses(now_ms, clock_.wall_ms())) {
     return false;
   }
-  if (!window_full && paced_until_ms_ <= static_cast<double>(now_ms + early_ms) + pace_lead_ms) {
+  if (!window_full && busy_until_ms() <= static_cast<double>(now_ms + early_ms) + pace_lead_ms) {
     return true;
   }
   note_wait(now_ms);
@@ -230,7 +233,7 @@ bool send_window::has_too_many_large_answers(millis now_ms) {
 bool send_window::take_spare(std::size_t bytes) {
   const auto now_ms = static_cast<double>(clock_.now_ms());
   // A segment that is waiting asks again within that lead.
-  if (std::max({spare_until_ms_, paced_until_ms_}) > now_ms + pace_lead_ms ||
+  if (std::max({spare_until_ms_, link_->spare.until_ms(), busy_until_ms()}) > now_ms + pace_lead_ms ||
       now_ms - static_cast<double>(shut_ms_) <= 2 * pace_lead_ms ||
       (rations_answers() && has_too_many_large_answers(clock_.now_ms()))) {
     return false;
@@ -239,6 +242,7 @@ bool send_window::take_spare(std::size_t bytes) {
   spare_until_ms_ =
       std::max(spare_until_ms_, now_ms) + (size * std::max(1 / model_.full_pace(), least_ms_per_byte_));
   spare_until_ms_ = std::min(spare_until_ms_, now_ms + downloads_span_ms);
+  link_->spare.take(now_ms, std::min<double>(size * least_ms_per_byte_, downloads_span_ms - pace_lead_ms));
   return true;
 }
 
@@ -249,7 +253,7 @@ void send_window::note_wait(millis now_ms) {
   // Behind the stated pace, bytes leave at that pace. Those that were handed over meanwhile would say less,
   // since a short queue waits for a response that was handed over before it formed.
   if (least_ms_per_byte_ > 0 && slot_ms_per_byte_ <= least_ms_per_byte_ &&
-      static_cast<double>(now_ms) < paced_until_ms_) {
+      static_cast<double>(now_ms) < busy_until_ms()) {
     bytes = std::llround(static_cast<double>(since_ms) / least_ms_per_byte_);
   }
   if (since_ms < util::running_clock::max_turn_ms) {

@@ -16,12 +16,14 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "congestion/dispersion.h"
 #include "congestion/download_times.h"
 #include "congestion/link_model.h"
+#include "congestion/stated_pace.h"
 #include "congestion/traffic_class.h"
 #include "io/tcp_info.h"
 #include "util/scheduler.h"
@@ -57,8 +59,9 @@ class send_window {
     millis weighs_again_ms_ = 0;  // it counts in what is usual once a period, however often it asks
   };
 
-  /// `max_mbit_s` caps the pace, unless it is 0.
-  explicit send_window(util::scheduler& clock, std::uint32_t max_mbit_s = 0);
+  /// `max_mbit_s` caps the pace, unless it is 0. The windows that have the same `link` share that cap.
+  explicit send_window(util::scheduler& clock, std::uint32_t max_mbit_s = 0,
+                       std::shared_ptr<stated_pace> link = std::make_shared<stated_pace>());
 
   /// Caps the pace as well, unless it is 0.
   void set_link_rate(double mbit_s);
@@ -139,6 +142,8 @@ class send_window {
   /// Under way. One that its client has stopped reading does not count.
   bool has_too_many_large_answers(millis now_ms);
   [[nodiscard]] std::size_t in_flight() const { return sent_ - passed_; }
+  /// By its own pace and by the link's.
+  [[nodiscard]] double busy_until_ms() const { return std::max(paced_until_ms_, link_->all.until_ms()); }
   /// Takes a response's time from the pace.
   void charge_segment(connection& to, std::size_t bytes, millis now_ms);
   void charge_answer(std::size_t bytes, millis now_ms);
@@ -160,6 +165,7 @@ class send_window {
   util::timer timer_;
   double max_mbit_s_;
   double least_ms_per_byte_ = 0;
+  std::shared_ptr<stated_pace> link_;
   link_model model_;
   link_stats stats_;
   std::vector<probe> probes_;

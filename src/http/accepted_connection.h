@@ -124,7 +124,7 @@ struct server_context {
   std::shared_ptr<server_group> group =
       options.group ? options.group : std::make_shared<server_group>(options.listen, std::vector{&owner});
   std::size_t index = group->index_of(owner);
-  congestion::send_window window{owner, options.burst_mbit_s};
+  congestion::send_window window{owner, options.burst_mbit_s, group->pace};
   read_gatherer gatherer{owner};
   exchange_pool exchanges{owner};
   std::string date_line;

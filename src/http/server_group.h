@@ -5,7 +5,7 @@
 // - A connection moves only while it has no response open or being followed, so no handle ever crosses loops.
 //   Otherwise the request is handled where it is, and that is counted.
 // - It takes along its TLS keys, its unread bytes and the times at which they reached this host.
-// - The limits on connections and on memory are for the whole group.
+// - The limits on connections, on memory and on the link's rate are for the whole group.
 // - Any thread may call these functions. The loops must outlive all of the servers.
 #pragma once
 
@@ -19,6 +19,7 @@
 #include <optional>
 #include <vector>
 
+#include "congestion/stated_pace.h"
 #include "io/loop.h"
 #include "io/socket.h"
 
@@ -72,6 +73,7 @@ class server_group : public std::enable_shared_from_this<server_group> {
   /// Replaces the list of buffers that the server pins, and gives how many servers pin each of them.
   pinned_counts note_pinned(std::size_t index, pinned_counts buffers);
 
+  const std::shared_ptr<congestion::stated_pace> pace = std::make_shared<congestion::stated_pace>();
   // Each is the sum of the servers' own.
   std::atomic<std::size_t> buffered_bytes = 0;
   std::atomic<std::size_t> pinned_bytes = 0;

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <ctime>
+#include <future>
 #include <map>
 #include <mutex>
 #include <numeric>
@@ -90,6 +91,7 @@ struct loop::state {
   /// Returns how many of the peers' sockets were served.
   int run_turn();
   void wait_for_input();
+  void let_leader_go_first();
   int serve_peers(std::uint64_t max_added);
   void collect_clients();
   void run_slice(priority level);
@@ -121,6 +123,8 @@ struct loop::state {
   millis idle_ms = running.read(monotonic_ms());  // on that clock
   std::array<util::lag_meter, util::priority_count> lags;
   bool gathers_input = false;
+  loop* leader = nullptr;
+  millis stalled_ms = 0;  // in all, when it last let the leader go first
   unique_fd wakeup = checked_fd(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "an eventfd");
   ready_flag wakeup_ready;
   timer_queue timers;
@@ -205,6 +209,20 @@ void loop::state::wait_for_input() {
   clients.set_time(woke_ms);
 }
 
+void loop::state::let_leader_go_first() {
+  if (leader == nullptr || woke_ms - running.read(woke_ms) == stalled_ms) {
+    return;
+  }
+  const auto has_read = std::make_shared<std::promise<void>>();
+  const std::future<void> awaited = has_read->get_future();
+  leader->post([&first = *leader, has_read] { first.after(0, [has_read] { has_read->set_value(); }); });
+  awaited.wait_for(std::chrono::milliseconds(util::running_clock::max_turn_ms));
+  wakeup_ready.raised = true;
+  const millis now_ms = monotonic_ms();
+  running.check_in(now_ms);
+  stalled_ms = now_ms - running.read(now_ms);
+}
+
 int loop::state::serve_peers(std::uint64_t max_added) {
   const int served = peers.run_batch(priority::peers);
   if (std::exchange(wakeup_ready.raised, false)) {
@@ -268,6 +286,7 @@ int loop::state::run_turn() {
   const std::uint64_t added_before_input = timers.added();
   const bool polls_clients = !clients_muted;
   wait_for_input();
+  let_leader_go_first();
   const int served = serve_peers(added_before_input);
   collect_clients();
   if (polls_clients) {
@@ -335,6 +354,10 @@ void loop::post(task work) {
 
 void loop::gather_input() {
   state_->gathers_input = true;
+}
+
+void loop::follow(loop& leader) {
+  state_->leader = &leader;
 }
 
 void loop::on_signal(int signal, std::function<void()> handler) {

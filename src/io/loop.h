@@ -32,6 +32,11 @@ class loop final : public util::scheduler, public util::mailbox {
   /// loopback it is the sender that pays to wake a sleeping reader, which no real viewer would cost a server.
   void gather_input();
 
+  /// After a stall, this loop lets that one read its input, and runs what it then posts, before anything
+  /// else. When a whole process thaws, a loop would otherwise act on news that only the other has yet to pass
+  /// on. It waits for 50 ms at most.
+  void follow(loop& leader);
+
   /// The handler runs on the loop.
   void on_signal(int signal, std::function<void()> handler);
 

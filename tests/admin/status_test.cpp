@@ -225,7 +225,7 @@ TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
   figures.segments_sent = 200;
   figures.plain_sent = 50;
   for (int viewer = 0; viewer < 200; ++viewer) {
-    edge.record_wait(viewer < 195 ? 9 : 280);
+    figures.waits.record(viewer < 195 ? 9 : 280);
   }
   world.run_for(1000);
   const json site = snapshot()["sites"][0];
@@ -248,7 +248,7 @@ TEST_F(Status, LongWaitsAreNotOkHoweverFewTheViewers) {
   figures.viewers = 3;
   run_with_all(5);
   for (int viewer = 0; viewer < 3; ++viewer) {
-    edge.record_wait(600);
+    figures.waits.record(600);
   }
   run_with_all(1);
   EXPECT_EQ(snapshot()["sites"][0]["state"], "slow");

@@ -33,6 +33,17 @@ TEST(credentials, a_token_carries_its_claims) {
   EXPECT_EQ(read->sponsors, session.sponsors);
 }
 
+TEST(credentials, the_start_of_a_token_of_any_format_names_its_session) {
+  const std::string token = signer.token_for(session);
+  EXPECT_EQ(session_named_in(token), session.session);
+  EXPECT_EQ(session_named_in("AQAAD6Herb7vASNFZ4mrze8AAABNACcD5wAbAAPx-j18SGE5X9BORoGRlA_3"),
+            session.session);
+  for (std::size_t length = 0; length < 24; ++length) {
+    EXPECT_EQ(session_named_in(token.substr(0, length)), std::nullopt);
+  }
+  EXPECT_EQ(session_named_in("%" + token), std::nullopt);
+}
+
 TEST(credentials, a_token_of_format_1_has_no_limits) {
   const auto read = signer.read_token("AQAAD6Herb7vASNFZ4mrze8AAABNACcD5wAbAAPx-j18SGE5X9BORoGRlA_3");
   ASSERT_TRUE(read);

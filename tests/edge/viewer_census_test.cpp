@@ -114,9 +114,7 @@ TEST_F(viewer_census, is_exact_while_viewers_leave_a_running_machine_and_come_ba
 TEST_F(viewer_census, a_match_keeps_its_viewers_between_two_long_segments) {
   begin(90);
   simulated_edge& first = net.edges[0];
-  const auto counted = [&] {
-    return first.core.stats().playback().by_match(first.core.context())[1].viewers();
-  };
+  const auto counted = [&] { return first.core.stats().playback().watched(first.core.context())[1]; };
   const auto watching = counted();
   ASSERT_GT(watching, 0U);
   const auto newest = std::make_shared<feed::held_seal>(*first.feed.match(1).seals.back());

@@ -41,8 +41,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
                .sessions = *store_,
                .time = context.time,
                .signer = signer_,
-               .link = *this,
-               .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); }}),
+               .link = *this}),
         routes_(context, core_, *store_) {}
 
   void handle(const http::request& request, const http::response_handle& reply) override {

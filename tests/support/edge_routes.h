@@ -16,9 +16,9 @@ class edge_routes {
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, store.impressions(), facts()),
         territories_(edge_, context.settings.geo),
-        router_(
-            edge_, sign_in_,
-            {core.segments(), core.standbys(), playlists_, joins_, sessions_, operations_, territories_}) {
+        router_(edge_, sign_in_,
+                {core.segments(), core.standbys(), playlists_, joins_, sessions_, territories_,
+                 std::bind_front(&admin::routes::handle, &operations_)}) {
     edge_.feed.watch([this](const feed::match& match) { playlists_.match_changed(match); });
   }
 
@@ -31,12 +31,7 @@ class edge_routes {
     return {
         .time = edge_.time,
         .view = edge_.view,
-        .with_match =
-            [this](std::string_view name, freshness needed, http::response_handle reply,
-                   std::function<void(const model::match_info&)> found) {
-              edge::with_match(edge_.clock, edge_.feed, name, needed, reply,
-                               [found = std::move(found)](const feed::match& match) { found(match.info); });
-            },
+        .with_match = edge::match_finder_for(edge_.clock, edge_.feed),
         .matches_age_ms = [this] { return edge_.clock.now_ms() - edge_.feed.confirmed_ms().value_or(0); }};
   }
 

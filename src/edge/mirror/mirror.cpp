@@ -48,6 +48,7 @@ void mirror::apply(const mirror_update& update) {
   }
   view_.hear_of_epoch(update.vouched.newest_epoch);
   view_.set_unconfirmed(update.vouched.map_unconfirmed);
+  missed_a_rotation_ = update.vouched.missed_a_rotation;
   if (std::exchange(times_, update.vouched.times) != update.vouched.times) {
     feed_review_.once(0, [this] { review_feed(); });
   }

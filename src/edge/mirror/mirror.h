@@ -19,13 +19,15 @@ namespace touchline::edge {
 
 class mirror final : public feed::follower, public feed::outage_monitor, feed::archive_access {
  public:
-  /// Make it on the control loop, before its own runs. The two must have the same monotonic clock.
+  /// Make it before any loop runs, or on the control loop. The two must have the same monotonic clock.
   mirror(util::scheduler& clock, util::mailbox& inbox, mirror_source& source);
 
   /// It is only to be read and watched.
   cluster::map_view& view() { return view_; }
   [[nodiscard]] const cluster::cluster_clock& time() const { return time_; }
   [[nodiscard]] const cluster::keys& secrets() const { return secrets_; }
+  /// See admin/required_keys.h.
+  [[nodiscard]] bool missed_a_rotation() const { return missed_a_rotation_; }
 
   [[nodiscard]] bool current() const override { return clock_.now_ms() <= times_.current_until_ms; }
   [[nodiscard]] std::optional<millis> confirmed_ms() const override { return times_.confirmed_ms; }
@@ -73,6 +75,7 @@ class mirror final : public feed::follower, public feed::outage_monitor, feed::a
   cluster::map_view view_;
   cluster::cluster_clock time_{clock_};
   cluster::keys secrets_;
+  bool missed_a_rotation_ = false;
   feed::feed_times times_;
   std::map<match_id, feed::match> matches_;
   feed::match_names names_;

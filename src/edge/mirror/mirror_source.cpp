@@ -13,12 +13,13 @@ constexpr millis mirror_tick_ms = 100;
 
 mirror_source::mirror_source(util::scheduler& clock, util::mailbox& inbox, feed::edge_feed& feed,
                              cluster::map_view& view, const cluster::cluster_clock& time,
-                             const cluster::keys& secrets)
+                             const cluster::keys& secrets, std::function<bool()> missed_a_rotation)
     : clock_(clock),
       feed_(feed),
       view_(view),
       time_(time),
       secrets_(secrets),
+      missed_a_rotation_(std::move(missed_a_rotation)),
       self_(clock, inbox, *this),
       ticker_(clock) {
   feed.watch([this](const feed::match& match) { news_.insert(match.info.id()); });
@@ -71,7 +72,8 @@ mirror_update mirror_source::changes_since(told_so_far& told, const std::set<mat
     add_match(told.matches[id], *feed_.find(id), update);
   }
   update.time = told.time = time_.known();
-  update.vouched = told.vouched = {feed_.times(), view_.newest_epoch(), view_.unconfirmed()};
+  update.vouched =
+      told.vouched = {feed_.times(), view_.newest_epoch(), view_.unconfirmed(), missed_a_rotation_()};
   return update;
 }
 

@@ -17,8 +17,10 @@ class mirror;
 class mirror_source {
  public:
   /// The feed and the view must not be run once this has gone.
-  mirror_source(util::scheduler& clock, util::mailbox& inbox, feed::edge_feed& feed, cluster::map_view& view,
-                const cluster::cluster_clock& time, const cluster::keys& secrets);
+  mirror_source(
+      util::scheduler& clock, util::mailbox& inbox, feed::edge_feed& feed, cluster::map_view& view,
+      const cluster::cluster_clock& time, const cluster::keys& secrets,
+      std::function<bool()> missed_a_rotation = [] { return false; });
 
   // The rest is for the mirrors, on the control loop.
 
@@ -55,6 +57,7 @@ class mirror_source {
   const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   const cluster::keys& secrets_;
+  std::function<bool()> missed_a_rotation_;
   told_so_far told_;
   std::set<match_id> news_;
   std::vector<util::address<mirror>> mirrors_;

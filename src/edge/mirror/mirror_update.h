@@ -32,6 +32,7 @@ struct mirror_update {
     feed::feed_times times;
     std::uint64_t newest_epoch = 0;
     bool map_unconfirmed = false;
+    bool missed_a_rotation = false;  // of the keys
 
     bool operator==(const vouching&) const = default;
   };

@@ -179,18 +179,16 @@ util::json playback_monitor::describe(const session_id& session, const edge_cont
           {"events", std::move(events)}};
 }
 
-std::map<match_id, admin::match_audience> playback_monitor::by_match(const edge_context& edge) const {
-  std::map<match_id, admin::match_audience> watched;
+std::map<match_id, std::uint32_t> playback_monitor::watched(const edge_context& edge) const {
+  std::map<match_id, std::uint32_t> viewers;
   const millis now_ms = clock_.now_ms();
   for (const viewer_slot& each : edge.viewers.slots()) {
-    const auto counted = each.taken ? matches_.find(each.place.session.match) : matches_.end();
-    if (counted != matches_.end()) {
-      admin::match_audience& audience = watched.try_emplace(counted->first, counted->second).first->second;
-      audience.set_viewers(audience.viewers() +
-                           (each.visit.counts(now_ms) && is_asking(each, edge.feed, now_ms) ? 1 : 0));
+    if (each.taken && matches_.contains(each.place.session.match)) {
+      viewers[each.place.session.match] +=
+          each.visit.counts(now_ms) && is_asking(each, edge.feed, now_ms) ? 1 : 0;
     }
   }
-  return watched;
+  return viewers;
 }
 
 }  // namespace touchline::edge

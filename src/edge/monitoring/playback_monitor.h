@@ -27,8 +27,10 @@ class playback_monitor {
 
   /// Null if this edge knows nothing of the session.
   [[nodiscard]] util::json describe(const session_id& session, const edge_context& edge) const;
-  /// For each match that has viewers here. Its counts run from the start of the process.
-  [[nodiscard]] std::map<match_id, admin::match_audience> by_match(const edge_context& edge) const;
+  /// The matches that have places here, and how many are watching each.
+  [[nodiscard]] std::map<match_id, std::uint32_t> watched(const edge_context& edge) const;
+  /// The counts run from the start of the process, and leave out the viewers.
+  [[nodiscard]] const std::map<match_id, admin::match_audience>& served() const { return matches_; }
 
  private:
   enum class event_kind : std::uint8_t { arrived, failed_over, rendition, stall, slow, plain, blackout };

@@ -1,11 +1,8 @@
 // A request that outlasts its handler's call.
 #pragma once
 
-#include <deque>
-#include <string>
-#include <vector>
-
 #include "edge/edge_context.h"
+#include "http/request_copy.h"
 
 namespace touchline::edge {
 
@@ -17,26 +14,14 @@ class kept_request {
         session_(from.session),
         match_(from.match),
         track_(from.track),
-        country_(from.country) {
-    for (const http::http_field& field : from.http.fields) {
-      fields_.push_back({keep(field.name), keep(field.value)});
-    }
-    copy_.path = keep(from.http.path);
-    copy_.query = keep(from.http.query);
-    copy_.body = keep(from.http.body);
-    copy_.fields = fields_;
-  }
-  kept_request(const kept_request&) = delete;
-  kept_request& operator=(const kept_request&) = delete;
+        country_(from.country) {}
 
-  [[nodiscard]] session_request get() const { return {copy_, reply_, session_, match_, track_, country_}; }
+  [[nodiscard]] session_request get() const {
+    return {copy_.get(), reply_, session_, match_, track_, country_};
+  }
 
  private:
-  std::string_view keep(std::string_view text) { return texts_.emplace_back(text); }
-
-  std::deque<std::string> texts_;
-  std::vector<http::http_field> fields_;
-  http::request copy_;
+  http::request_copy copy_;
   http::response_handle reply_;
   session_claims session_;
   const feed::match& match_;

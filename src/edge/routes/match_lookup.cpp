@@ -69,6 +69,14 @@ void with_match(util::scheduler& clock, const feed::follower& feed, std::string_
         });
 }
 
+admin::match_finder match_finder_for(util::scheduler& clock, const feed::follower& feed) {
+  return [&clock, &feed](std::string_view name, freshness needed, http::response_handle reply,
+                         std::function<void(const model::match_info&)> found) {
+    with_match(clock, feed, name, needed, reply,
+               [found = std::move(found)](const feed::match& match) { found(match.info); });
+  };
+}
+
 void refuse_unknown_match(const http::response_handle& reply) {
   reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
 }

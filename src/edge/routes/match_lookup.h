@@ -5,6 +5,7 @@
 #include <functional>
 #include <string_view>
 
+#include "admin/description_routes.h"
 #include "edge/edge_context.h"
 #include "model/match_freshness.h"
 
@@ -17,6 +18,9 @@ void await_confirmation(util::scheduler& clock, const feed::follower& feed, std:
 /// Calls back with the match, or answers 404 or 503.
 void with_match(util::scheduler& clock, const feed::follower& feed, std::string_view name, freshness needed,
                 const http::response_handle& reply, std::function<void(const feed::match&)> found);
+
+/// The same, for the routes that origins have too.
+admin::match_finder match_finder_for(util::scheduler& clock, const feed::follower& feed);
 
 void refuse_unknown_match(const http::response_handle& reply);
 /// For a refusal that rests on what the feed has brought, and that a player would take as final. It is given

@@ -138,7 +138,7 @@ void router::handle(const http::request& request, http::response_handle reply) {
   } else if (request.verb == http::method::get && request.path == "/v1/standby") {
     reply.problem(401, "A standby needs a session. Ask for 'standby' under the session's URL.", challenge);
   } else {
-    to_.operations.handle(request, reply);
+    to_.other(request, reply);
   }
 }
 

@@ -25,12 +25,13 @@ class router {
     playlist_handler& playlists;
     join_handler& joins;
     session_routes& sessions;
-    admin::routes& operations;
     territory_gate& territories;
+    /// For all that is neither a join nor under a session's URL.
+    std::function<void(const http::request&, const http::response_handle&)> other;
   };
 
   router(const edge_context& edge, auth::sign_in& members, handlers to)
-      : edge_(edge), members_(members), to_(to), gate_(edge) {}
+      : edge_(edge), members_(members), to_(std::move(to)), gate_(edge) {}
 
   void handle(const http::request& request, http::response_handle reply);
 
