@@ -18,9 +18,8 @@ constexpr colour chalk{0.45, 0.65, 0.52};
 constexpr double ball_width = 20;
 constexpr double pitch_length_m = 105;
 constexpr double pitch_width_m = 68;
-/// The radar is seen as from a camera in the stand, which makes better use of a low band.
-constexpr double pitch_aspect = 6;
-constexpr double pitch_share_of_height = 0.92;
+constexpr double pitch_aspect = pitch_length_m / pitch_width_m;
+constexpr double pitch_share_of_height = 0.94;
 
 class graphic final : public item {
  public:
@@ -80,7 +79,7 @@ void draw_cross(const band_context& band, const json& cross, const rectangle& sl
 
 void draw_bar(const band_context& band, const json& bar, const rectangle& slot) {
   const double gap = std::round(4 * band.job.scale);
-  const rectangle whole = slot.centred(slot.width, 14 * band.job.scale);
+  const rectangle whole = slot.centred(slot.width, 16 * band.job.scale);
   const double first = std::round((whole.width - (3 * gap)) * bar.at("share").get<double>()) + gap;
   fill_visibly(band, {whole.x, whole.y, first, whole.height}, colour::parse(bar.at("colours").at(0)), gap);
   fill_visibly(band, {whole.x + first + gap, whole.y, whole.width - first - gap, whole.height},
@@ -99,7 +98,7 @@ void draw_markings(const band_context& band, const rectangle& pitch) {
   }
   cairo_restore(context);
   band.target.use(chalk);
-  cairo_set_line_width(context, 1.4 * band.job.scale);
+  cairo_set_line_width(context, band.job.scale);
   cairo_stroke(context);
 }
 
@@ -114,7 +113,9 @@ void draw_pitch(const band_context& band, const json& radar, const rectangle& sl
     const double y = pitch.y + (across * pitch.height);
     const double radius = mark.at("radius").get<double>() * band.job.scale;
     const colour paint = colour::parse(mark.at("colour"));
-    band.target.disc(x, y, radius + band.job.scale, paint.ink());
+    if (paint.contrast_with(grass) < min_text_contrast) {
+      band.target.disc(x, y, radius + (band.job.scale / 2), white);
+    }
     band.target.disc(x, y, radius, paint);
   }
 }

@@ -30,7 +30,7 @@ class item {
   virtual bool shorten() { return false; }
   /// Sets its type at this share of the usual size.
   virtual void set_type_scale(double /*share*/) {}
-  /// `slot` is as high as the band. It is narrower than width() only if the item shrinks.
+  /// `slot` has the middle of the card's height. It is narrower than width() only if the item shrinks.
   virtual void draw(const rectangle& slot) = 0;
 };
 

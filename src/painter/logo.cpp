@@ -15,7 +15,7 @@ namespace {
 
 /// A small file can describe a huge image, which is decoded whole before it is scaled.
 constexpr double max_source_pixels = 40e6;
-constexpr double share_of_height = 0.75;
+constexpr double share_of_height = 0.68;
 
 using pixbuf = owned<GdkPixbuf, g_object_unref>;
 

@@ -13,6 +13,8 @@ using item_list = std::vector<std::unique_ptr<item>>;
 
 constexpr double padding = 11;
 constexpr double gap = 7;
+/// In the middle of a card. Words that wrap stay within it, and so within the action safe area.
+constexpr double row_height = 44;
 /// Text that is too wide is set this much smaller before any of it is cut.
 constexpr double small_type = 0.85;
 
@@ -92,9 +94,10 @@ class cairo_painter final : public pixels::painter {
     const rectangle card{static_cast<double>(job.place.left), 0, static_cast<double>(job.place.width),
                          static_cast<double>(job.place.height)};
     target.fill(card, background);
-    draw_row(make_items(band, content.at("items")),
-             card.centred(card.width - (2 * padding * job.scale), card.height), gap * job.scale,
-             content.value("rtl", false));
+    draw_row(
+        make_items(band, content.at("items")),
+        card.centred(card.width - (2 * padding * job.scale), std::min(row_height * job.scale, card.height)),
+        gap * job.scale, content.value("rtl", false));
     return flaw;
   }
 };

@@ -17,7 +17,7 @@ constexpr double capital_height = 0.727;
 constexpr double box_padding = 0.3;
 constexpr double box_height = 1.28;
 /// Sizes of wrapped text, in a picture 1280 wide.
-constexpr int largest_wrapped_size = 16;
+constexpr int largest_wrapped_size = 18;
 constexpr int smallest_legible_size = 12;
 /// None of these is a surname.
 constexpr std::array name_suffixes{"Jr", "Jr.", "Junior", "Júnior", "Filho", "II", "III"};

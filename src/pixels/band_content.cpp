@@ -98,8 +98,9 @@ notice shootout_notice(const json& descriptor) {
 notice teams_notice(const json& descriptor, std::string label, bool accented) {
   const std::string home = team_member(descriptor, "home", "name");
   const std::string away = team_member(descriptor, "away", "name");
-  const item_list names{space(), wrapped(home, 18, false), with(text("–", 18, false), {{"width", 10}}),
-                        wrapped(away, 18, false), space()};
+  const item_list names{space(), wrapped(home, label_size, false),
+                        with(text("–", label_size, false), {{"width", 12}}), wrapped(away, label_size, false),
+                        space()};
   return {std::move(label), home.empty() || away.empty() ? item_list() : names, accented, false};
 }
 
@@ -138,7 +139,7 @@ json middle_band(band_slot slot, const json& descriptor, const number_style& sty
   }
   return slot == band_slot::label
              ? worded_row(descriptor, shown->accented ? "accent" : "label",
-                          {space(), wrapped(shown->label, shown->accented ? word_size : 18), space()})
+                          {space(), wrapped(shown->label, shown->accented ? word_size : label_size), space()})
              : worded_row(descriptor, "panel", std::move(shown->details),
                           shown->reads_as_text && style.right_to_left);
 }
@@ -153,7 +154,7 @@ item_list time_items(const json& descriptor) {
   }
   const auto clock_s = descriptor.at("clock_s").get<std::int64_t>();
   const std::string clock = fmt::format("{:02}:{:02}", clock_s / 60, clock_s % 60);
-  item_list items{with(text(clock, word_size, false), {{"width", 12 * clock.size()}})};
+  item_list items{with(text(clock, word_size, false), {{"width", 13 * clock.size()}})};
   if (descriptor.contains("added_minutes")) {
     items.push_back(with(text("+" + descriptor.at("added_minutes").dump(), 16),
                          {{"box", theme_colour(descriptor, "accent")}}));
@@ -174,11 +175,11 @@ json score_band(const json& descriptor) {
     // A crest leaves no room for a full name.
     return short_name.empty() && badge(side).at("kind") != "logo"
                ? wrapped(team_member(descriptor, side, "name"), 18)
-               : wrapped(short_name, 21);
+               : wrapped(short_name, 23);
   };
   item_list items = time_items(descriptor);
   items.insert(items.end(), {space(), badge("home"), name("home"),
-                             with(text(pair_text(descriptor.at("score")), 24), {{"box", "#ffffff"}})});
+                             with(text(pair_text(descriptor.at("score")), 28), {{"box", "#ffffff"}})});
   if (descriptor.contains("shootout")) {
     items.push_back(with(text(fmt::format("({})", pair_text(descriptor.at("shootout"))), 18),
                          {{"box", theme_colour(descriptor, "accent")}}));
@@ -196,7 +197,7 @@ json sponsor_band(const json& descriptor) {
   if (details.contains("logo")) {
     items.push_back(logo(details.at("logo"), details.contains("text") ? 90 : 270));
   }
-  items.insert(items.end(), {with(wrapped(details.value("text", descriptor.at("sponsor")), 22),
+  items.insert(items.end(), {with(wrapped(details.value("text", descriptor.at("sponsor")), figure_size),
                                   {{"without_logo_only", !details.contains("text")}}),
                              space()});
   json band = row(descriptor, "panel", std::move(items));

@@ -86,7 +86,7 @@ std::string team_colour(const json& descriptor, const std::string& side) {
 }
 
 json team_mark(const json& descriptor, const std::string& side) {
-  return shape(team_colour(descriptor, side), 6, 26, 2);
+  return shape(team_colour(descriptor, side), 6, 30, 2);
 }
 
 json team_dot(const json& descriptor, const std::string& side) {

@@ -15,8 +15,9 @@ constexpr const char* gold = "#ffd23f";
 constexpr const char* red = "#f0383f";
 constexpr const char* green = "#2fbf71";
 constexpr const char* grey = "#9aa7bf";
-constexpr double word_size = 20;
-constexpr double figure_size = 23;
+constexpr double label_size = 20;
+constexpr double word_size = 22;
+constexpr double figure_size = 26;
 
 json text(std::string words, double size, bool bold = true);
 json wrapped(std::string words, double size, bool bold = true);

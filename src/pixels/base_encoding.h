@@ -26,4 +26,7 @@ enum class framing : std::uint8_t {
 /// `height` is that of the 16:9 picture that viewers get, bands included: 360, 720 or 1080, say.
 base_encoding base_encoding_for(std::uint32_t height, framing play = framing::fit);
 
+/// The same rendition's clean base (further_bases.h). Give it the same bit rate and key frames.
+base_encoding clean_encoding_for(std::uint32_t height);
+
 }  // namespace touchline::pixels

@@ -98,11 +98,11 @@ json radar(const json& descriptor) {
   json marks = json::array();
   for (const std::string side : {"home", "away"}) {
     for (const json& at : layer.at(side)) {
-      marks.push_back({{"at", at}, {"colour", team_colour(descriptor, side)}, {"radius", 3}});
+      marks.push_back({{"at", at}, {"colour", team_colour(descriptor, side)}, {"radius", 2.2}});
     }
   }
   if (!layer.at("ball").is_null()) {
-    marks.push_back({{"at", layer.at("ball")}, {"colour", gold}, {"radius", 2.5}});
+    marks.push_back({{"at", layer.at("ball")}, {"colour", gold}, {"radius", 1.8}});
   }
   return {{"kind", "pitch"}, {"marks", std::move(marks)}};
 }
@@ -123,9 +123,10 @@ json layer_label(const json& descriptor, const number_style& style) {
   const std::string title = descriptor.value("title", "");
   item_list items{
       space(),
-      wrapped(descriptor.at("stats") == "speed" ? fmt::format("{} ({})", title, style.kmh) : title, 18),
+      wrapped(descriptor.at("stats") == "speed" ? fmt::format("{} ({})", title, style.kmh) : title,
+              label_size),
       space()};
-  if (json name = player_name(layer, "id", 18, true); !name.at("text").get<std::string>().empty()) {
+  if (json name = player_name(layer, "id", label_size, true); !name.at("text").get<std::string>().empty()) {
     items[1] = std::move(name);
   }
   if (layer.value("team", json()).is_string()) {
@@ -159,7 +160,12 @@ json layer_figures(const json& descriptor, const number_style& style) {
                    [&](const json& figure) { return text(decimal(figure, 1, places, style), figure_size); });
   }
   if (stats == "radar") {
-    return row(descriptor, "panel", {space(), radar(descriptor), space()});
+    const auto key = [&descriptor](const char* side) {
+      return wrapped(team_member(descriptor, side, "short"), label_size, false);
+    };
+    return row(descriptor, "panel",
+               {space(), team_dot(descriptor, "home"), key("home"), space(), radar(descriptor), space(),
+                key("away"), team_dot(descriptor, "away"), space()});
   }
   return stats == "speed" ? fastest_players(descriptor, style) : player_figures(descriptor, style);
 }

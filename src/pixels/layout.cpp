@@ -18,7 +18,9 @@ constexpr std::uint32_t min_band_rows = 3;
 // In a picture 1280 wide. With a card's own padding, the first is 5%.
 constexpr std::uint32_t side_margin = 54;
 constexpr std::uint32_t card_gap = 6;
-constexpr std::uint32_t max_card_height = 48;
+constexpr std::uint32_t max_card_height = 64;
+/// The margin shows at least this share of the width, in lines, which is room for a mark.
+constexpr std::uint32_t width_to_margin = 256;
 
 constexpr std::uint32_t macroblocks_for(std::uint32_t pixels) {
   return (pixels + macroblock_pixels - 1) / macroblock_pixels;
@@ -33,8 +35,8 @@ constexpr std::uint32_t height_for_width(std::uint32_t width) {
 }
 
 std::uint32_t card_lines(const layout& places) {
-  const std::uint32_t unsafe_lines = (height_for_width(places.width) + 19) / 20;
-  return std::min((places.band_rows * macroblock_pixels) - places.crop_bottom - unsafe_lines,
+  const std::uint32_t margin = places.crop_bottom + ((places.width + width_to_margin - 1) / width_to_margin);
+  return std::min((places.band_rows - macroblocks_for(margin)) * macroblock_pixels,
                   places.width * max_card_height / 1280);
 }
 
@@ -47,6 +49,10 @@ layout::layout(std::uint32_t visible_width)
       band_rows(std::max(macroblocks_for((width / width_to_band_height) + crop_bottom), min_band_rows)),
       play_rows(macroblocks_for(height_for_width(width)) - guard_rows - strip_rows - band_rows) {
   media::require(width >= min_width, "it is under 320 pixels wide");
+}
+
+std::uint32_t layout::height() const {
+  return height_for_width(width);
 }
 
 area layout::area_of(band_slot slot) const {

@@ -4,7 +4,7 @@
 //     the guard    one black row of macroblocks, the base's last
 //     the strip    two more black rows. Motion vectors that point below the base must find black here too
 //     the bands    side by side: the score, the stats layer's label and its figures, and the sponsor
-//     the margin   a black band, which keeps the others inside the safe area of EBU R 95
+//     the margin   a black band, which keeps their words inside the safe areas of EBU R 95
 //
 // All of it follows from the width, so that a 16:9 rendition comes out at its usual size.
 #pragma once
@@ -47,6 +47,8 @@ struct layout {
 
   [[nodiscard]] area area_of(band_slot slot) const;
   [[nodiscard]] card card_of(band_slot slot) const;
+  /// Of a 16:9 composite, in pixels.
+  [[nodiscard]] std::uint32_t height() const;
 
   std::uint32_t width;        // pixels
   std::uint32_t columns;      // macroblocks

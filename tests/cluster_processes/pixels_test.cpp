@@ -48,7 +48,7 @@ TEST(pixels, only_video_that_takes_bands_is_sealed_and_edges_serve_the_composite
     const std::string stream = http("GET", session + "/init.mp4").body + got.body;
     EXPECT_TRUE(pixels::samples_in(stream, "640:288:0:0") ==
                 pixels::samples_in(base.init + base.segments.at(0), "640:288:0:0"));
-    EXPECT_NEAR(static_cast<unsigned char>(pixels::samples_in(stream, "2:2:538:330").at(5)), 240, 6)
+    EXPECT_NEAR(static_cast<unsigned char>(pixels::samples_in(stream, "2:2:538:336").at(5)), 240, 6)
         << "the logo's Cr";
     const std::string master = http("GET", session + "/master.m3u8").body;
     EXPECT_THAT(master, HasSubstr("RESOLUTION=640x360"));

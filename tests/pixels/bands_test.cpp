@@ -84,6 +84,7 @@ TEST_F(bands, a_combination_whose_bands_were_drawn_for_others_is_only_joined) {
   EXPECT_FALSE(from->only_joins({0, 5, 1}));
 }
 
+/// At the sides that is the graphics safe area, of 5%. At the foot it is the action safe area, of 3.5%.
 TEST_F(bands, nothing_but_a_background_lies_outside_the_safe_area) {
   util::json crowded = descriptor(6);
   crowded["sponsor_details"]["text"] = std::string(40, 'W');
@@ -97,15 +98,35 @@ TEST_F(bands, nothing_but_a_background_lies_outside_the_safe_area) {
     for (std::size_t at = 0; at < all.pixels.size(); ++at) {
       const std::size_t x = at % stride;
       if (x < places.width / 20 || x >= places.width - (places.width / 20) ||
-          top + (at / stride) >= height - (height / 20)) {
+          top + (at / stride) >= height - (height * 35 / 1000)) {
         colours.insert(all.pixels[at] & 0xffffff);
       }
     }
-    EXPECT_EQ(colours, std::set<std::uint32_t>({0, 0x16213c})) << height;
+    EXPECT_THAT(colours, ::testing::IsSubsetOf({0U, 0x16213cU, 0x2a3d6bU})) << height;
   }
 }
 
-TEST_F(bands, the_play_fills_the_width_unless_all_of_it_must_fit) {
+TEST_F(bands, the_radar_has_a_pitchs_proportions_and_nearly_all_of_a_cards_height) {
+  const layout places(1920);
+  const image drawn = draw_band(places, band_slot::figures, layer_figures(descriptor(5), {}).dump(), {});
+  const std::size_t stride = std::size_t{places.area_of(band_slot::figures).columns} * 16;
+  constexpr std::uint32_t grass = 0x11452b;
+  std::set<std::size_t> columns;
+  std::set<std::size_t> lines;
+  for (std::size_t at = 0; at < drawn.pixels.size(); ++at) {
+    if ((drawn.pixels[at] & 0xffffff) == grass) {
+      columns.insert(at % stride);
+      lines.insert(at / stride);
+    }
+  }
+  const auto span = [](const std::set<std::size_t>& all) {
+    return static_cast<double>(*all.rbegin() - *all.begin());
+  };
+  EXPECT_NEAR(span(columns) / span(lines), 105.0 / 68, 0.05);
+  EXPECT_GE(span(lines), 84);
+}
+
+TEST_F(bands, all_of_the_play_fits_unless_it_must_fill_the_width) {
   const auto corner = [](framing play) {
     const std::string arguments = absl::StrJoin(base_encoding_for(360, play).arguments(), R"(" ")");
     const testing::hls_output white =
@@ -189,7 +210,7 @@ TEST_F(bands, a_logo_of_any_format_is_drawn_and_a_damaged_one_leaves_the_name) {
         crop);
   };
   for (const std::string& file : files) {
-    EXPECT_NEAR(static_cast<unsigned char>(with_logo(file, "2:2:538:330").at(5)), 240, 6) << "Cr of red";
+    EXPECT_NEAR(static_cast<unsigned char>(with_logo(file, "2:2:538:336").at(5)), 240, 6) << "Cr of red";
   }
   EXPECT_TRUE(with_logo(files[1].substr(0, 40), sponsor_column) ==
               shown(source()->render({}), sponsor_column));
@@ -246,7 +267,7 @@ TEST_F(bands, the_far_touchline_is_at_the_top_of_the_radar) {
   const auto halves = [this](std::string_view players, millis time_ms) {
     add(time_ms, fmt::format(R"("type":"tracking","ball":{{"x":0,"y":0}},"players":[{}])", players));
     const auto segment = source()->render({0, 5, 0});
-    return std::pair(shown(segment, "176:10:288:320"), shown(segment, "176:10:288:332"));
+    return std::pair(shown(segment, "176:14:288:320"), shown(segment, "176:14:288:338"));
   };
   const auto difference = [](const std::string& a, const std::string& b) {
     return std::transform_reduce(a.begin(), a.end(), b.begin(), 0, std::ranges::max,

@@ -226,7 +226,7 @@ TEST(encrypted_bands, are_what_a_packager_makes_of_the_whole_composite) {
                                              0, earlier_bands::repeat, encrypted_base{secret()}});
   EXPECT_TRUE(made == cenc::encrypt_segment(composite_init(video.init), composite(match, {video.init, clear}),
                                             secret()));
-  EXPECT_EQ(protected_slices(maps_in(made).at(0)), 27);
+  EXPECT_EQ(protected_slices(maps_in(made).at(0)), 30);
 }
 
 TEST(clear_bands, leave_two_encrypted_slices_and_three_subsamples_in_a_picture) {

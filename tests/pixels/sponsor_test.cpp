@@ -69,8 +69,8 @@ TEST(sponsor_band, a_photograph_is_turned_as_its_exif_says) {
         picture("a.png").insert(33, "\0\0\0\x1A"s + "eXIf" + orientation_6 + "\xD6\x67\x4B\x69"s)}) {
     const auto band = drawn({{"sponsor", "bank"}}, file);
     const auto red_at = [&band](std::size_t line) { return band.at((line * 352) + 149) >> 16 & 0xff; };
-    EXPECT_GT(red_at(12), 200U);
-    EXPECT_LT(red_at(32), 50U);
+    EXPECT_GT(red_at(22), 200U);
+    EXPECT_LT(red_at(42), 50U);
   }
 }
 

@@ -34,7 +34,7 @@ struct ladder_options {
   /// whole ladder's segment to 8 MiB. Turn it on for HD video whose viewers use the player module. See
   /// journal/streamed-segments.md.
   bool whole_playlists = false;
-  bool uncropped = false;  // bands are to hide none of the play
+  bool uncropped = true;  // bands are to hide none of the play
 };
 
 /// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target
@@ -51,7 +51,7 @@ struct ladder {
   bool pixels = false;
   std::int64_t part_frames = 0;  // of all but a segment's last part; 0 for whole segments
   bool whole_playlists = false;
-  bool uncropped = false;
+  bool uncropped = true;
 
   /// Of the commentaries, with commas between them.
   [[nodiscard]] std::string languages() const;

@@ -121,8 +121,8 @@ action declare_ingest(CLI::App& app) {
       ->needs(parts);
   app.add_option_function<std::string>(
          "--layout", [options](const std::string& layout) { options->ladder.uncropped = layout == "fit"; },
-         "With overlays in the picture: the play fills the width, or all of it fits above them")
-      ->default_str("fill")
+         "With overlays in the picture: all of the play fits above them, or it fills the width")
+      ->default_str("fit")
       ->check(CLI::IsMember({"fill", "fit"}));
   app.add_option("--languages", options->ladder.languages,
                  "Of the input's audio streams, in order: en,es. Further streams are left out")

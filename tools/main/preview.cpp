@@ -39,7 +39,7 @@ struct preview_options {
   std::map<std::string, std::string> choice{{"language", ""}, {"stats", ""}, {"sponsor", ""}};
   std::string moment = "play";
   std::string picture;
-  std::string layout = "fill";
+  std::string layout = "fit";
   std::uint32_t height = 1080;
   std::string out = "preview.png";
 };

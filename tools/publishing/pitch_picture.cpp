@@ -43,8 +43,7 @@ double from_markings(point at) {
 
 }  // namespace
 
-pitch_picture::pitch_picture(int scale, bool takes_bands)
-    : scale_(scale), share_(takes_bands ? 0.82 : 1), frame_(width() * height() * 3 / 2, '\0') {
+pitch_picture::pitch_picture(int scale) : scale_(scale), frame_(width() * height() * 3 / 2, '\0') {
   for (int row = 0; row < height(); ++row) {
     for (int column = 0; column < width(); ++column) {
       paint(column, row, column / (stripe_pixels * scale) % 2 == 0 ? dark_grass : light_grass, 1);

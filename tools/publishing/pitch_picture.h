@@ -15,8 +15,8 @@ struct yuv {
 
 class pitch_picture {
  public:
-  /// 640x360, times `scale`. The centre spot is in the middle of what bands, if it takes any, leave.
-  pitch_picture(int scale, bool takes_bands);
+  /// 640x360, times `scale`.
+  explicit pitch_picture(int scale);
 
   [[nodiscard]] int width() const { return 640 * scale_; }
   [[nodiscard]] int height() const { return 360 * scale_; }
@@ -24,13 +24,12 @@ class pitch_picture {
   const std::string& draw(const play_simulation& pitch);
 
  private:
-  [[nodiscard]] point centre_pixel() const { return {width() / 2.0, height() * share_ / 2}; }
-  [[nodiscard]] double pixels_a_metre() const { return 4.8 * scale_ * share_; }
+  [[nodiscard]] point centre_pixel() const { return {width() / 2.0, height() / 2.0}; }
+  [[nodiscard]] double pixels_a_metre() const { return 4.8 * scale_; }
   void paint(int column, int row, const yuv& colour, double coverage);
   void draw_disc(point at, double radius_pixels, const yuv& colour);
 
   int scale_;
-  double share_;  // of the height
   std::string frame_;
   std::string empty_pitch_;
 };

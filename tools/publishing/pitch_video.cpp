@@ -28,9 +28,7 @@ constexpr const char* encoder_died =
 /// The scaler has one thread: when it converts the colour matrix, each further thread only adds work.
 std::vector<std::string> encoder_command(const pitch_picture& picture, bool takes_bands, int frames_a_part) {
   const std::string encoding =
-      takes_bands ? absl::StrJoin(
-                        pixels::base_encoding_for(picture.height(), pixels::framing::fill).arguments(), " ") +
-                        " -crf 28"
+      takes_bands ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
                   : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
   return absl::StrSplit(
       fmt::format("ffmpeg -loglevel error -filter_threads 1 -probesize 32 -f rawvideo -pixel_format yuv420p "
@@ -63,7 +61,7 @@ int spawn_encoder(std::vector<std::string> words, int socket, pid_t& pid) {
 
 pitch_video::pitch_video(const match_settings& settings)
     : pitch_(settings.seed, settings.incidents_per_minute),
-      picture_(settings.pixels ? 2 : 1, settings.pixels),
+      picture_(settings.pixels ? 2 : 1),
       frames_a_part_(1 + ((frames_a_segment - 1) / static_cast<int>(settings.parts))) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
