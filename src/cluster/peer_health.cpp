@@ -1,7 +1,7 @@
 #include "cluster/peer_health.h"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 
 #include "model/tunables.h"
 
@@ -52,15 +52,33 @@ void peer_health::missed(node_id peer) {
 
 bool peer_health::probe(node_id peer) {
   const auto [place, added] = unanswered_.try_emplace(peer, suspect{.since_ms = clock_.running_ms()});
-  const bool overdue = clock_.running_ms() - place->second.since_ms >= tune::max_peer_timeout_ms();
   if (added || clock_.now_ms() - place->second.probed_ms >= tune::probe_every_ms()) {
     place->second.probed_ms = clock_.now_ms();
     peers_.send(peer, rpc::channel::health, ping);
   }
-  // Keepalives that stop unannounced show silence sooner, until an answer shows that they have only ended.
+  return !is_overdue(peer);
+}
+
+/// Keepalives that stop unannounced show silence sooner, until an answer shows that they have only ended.
+bool peer_health::is_overdue(node_id peer) const {
+  const millis running_ms = clock_.running_ms();
+  const auto asked = unanswered_.find(peer);
   const auto run = keepalives_.find(peer);
-  return !overdue && (run == keepalives_.end() || run->second.ended ||
-                      clock_.running_ms() - run->second.last_ms < overdue_after_ms(peer));
+  return (asked != unanswered_.end() && running_ms - asked->second.since_ms >= tune::max_peer_timeout_ms()) ||
+         (run != keepalives_.end() && !run->second.ended &&
+          running_ms - run->second.last_ms >= overdue_after_ms(peer));
+}
+
+std::set<node_id> peer_health::overdue_peers() const {
+  std::set<node_id> found;
+  const auto add_if_overdue = [&](node_id peer) {
+    if (is_overdue(peer)) {
+      found.insert(peer);
+    }
+  };
+  std::ranges::for_each(unanswered_ | std::views::keys, add_if_overdue);
+  std::ranges::for_each(keepalives_ | std::views::keys, add_if_overdue);
+  return found;
 }
 
 bool peer_health::in_service(node_id peer) const {
@@ -81,6 +99,12 @@ std::optional<millis> peer_health::suspected_ms(node_id peer) const {
 std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
   return found == keepalives_.end() ? std::nullopt : std::optional(found->second.last_ms);
+}
+
+void peer_health::for_each_last_keepalive(absl::FunctionRef<void(node_id, millis)> visit) const {
+  for (const auto& [peer, run] : keepalives_) {
+    visit(peer, run.last_ms);
+  }
 }
 
 millis peer_health::stretch_ms(node_id peer) const {
@@ -165,7 +189,9 @@ void peer_health::tick() {
   if (cargo_ != nullptr) {
     cargo_->note_panic(panicking());
   }
-  send_keepalives(period_ms);
+  if (!stalled_()) {
+    send_keepalives(period_ms);
+  }
   probe_suspects();
   // A peer that comes back with no viewers sends no keepalives, and only an answer shows that it is there.
   for (const auto& [peer, run] : keepalives_) {
@@ -244,7 +270,7 @@ void peer_health::take_keepalive(node_id from, bool overloaded, millis period_ms
   run.overloaded_since_ms =
       overloaded ? std::optional(run.overloaded_since_ms.value_or(running_ms)) : std::nullopt;
   if (on_keepalive_) {
-    on_keepalive_(from);
+    on_keepalive_();
   }
 }
 

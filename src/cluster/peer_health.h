@@ -6,9 +6,12 @@
 // that leaves out stalls: it means nothing if this machine was not running.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/gossip.h"
@@ -16,6 +19,7 @@
 #include "cluster/keepalive_gaps.h"
 #include "cluster/map_view.h"
 #include "cluster/panic.h"
+#include "cluster/peer_liveness.h"
 #include "rpc/transport.h"
 #include "util/scheduler.h"
 
@@ -24,25 +28,26 @@ namespace touchline::cluster {
 /// The origins call a node dead once it has been silent for so long.
 constexpr millis dead_after_ms = 20'000;
 
-class peer_health {
+class peer_health final : public peer_liveness {
  public:
   peer_health(util::scheduler& clock, rpc::transport& peers, const map_view& view, const gossip& site);
 
   void heard(node_id peer);
   void missed(node_id peer);
-  /// For a peer from which nothing is otherwise due. Asks it for an answer, and is false if one is overdue.
-  bool probe(node_id peer);
+  bool probe(node_id peer) override;
+  /// Those for which `probe` would be false.
+  [[nodiscard]] std::set<node_id> overdue_peers() const;
 
   /// Many peers in several sites look slow, so no slowness is to be acted on (panic.h).
   [[nodiscard]] bool panicking() const { return panic_.on(); }
-  /// The map has it in service, and it takes connections.
-  [[nodiscard]] bool in_service(node_id peer) const;
+  [[nodiscard]] bool in_service(node_id peer) const override;
   /// Also not a suspect and, if it is of this site, in the site's gossip.
   [[nodiscard]] bool responsive(node_id peer) const;
   /// How long it has been a suspect, if it is one.
   [[nodiscard]] std::optional<millis> suspected_ms(node_id peer) const;
   /// When its last keepalive came, on the clock that leaves out stalls. Nothing if none ever has.
   [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
+  void for_each_last_keepalive(absl::FunctionRef<void(node_id, millis)> visit) const;
   /// A gap between its keepalives that is clearly longer than those which recur, and than other peers' now.
   [[nodiscard]] millis alarm_after_ms(node_id peer) const;
   /// A gap after which its viewers' hedges are served.
@@ -57,18 +62,21 @@ class peer_health {
   [[nodiscard]] millis timeout_ms() const;
 
   void send_keepalives_to(std::vector<node_id> fallbacks) { fallbacks_ = std::move(fallbacks); }
+  /// They then stop unannounced, as a frozen machine's do.
+  void withhold_keepalives_while(std::function<bool()> stalled) { stalled_ = std::move(stalled); }
   /// It must outlive this.
   void carry(keepalive_cargo* cargo) { cargo_ = cargo; }
   /// Keepalives say whether their sender is overloaded.
   void report_overload(std::function<bool()> overloaded) { overloaded_ = std::move(overloaded); }
   /// It has said so for a whole period. By then this machine knows whether it is any better off.
   [[nodiscard]] bool overloaded(node_id peer) const;
-  void on_keepalive(std::function<void(node_id)> handler) { on_keepalive_ = std::move(handler); }
+  void on_keepalive(std::function<void()> handler) { on_keepalive_ = std::move(handler); }
 
  private:
   void tick();
   void send_keepalives(millis period_ms);
   void probe_suspects();
+  [[nodiscard]] bool is_overdue(node_id peer) const;
   [[nodiscard]] millis common_gap_now_ms() const;
   /// As `alarm_after_ms`, by its own gaps alone.
   [[nodiscard]] millis overdue_after_ms(node_id peer) const;
@@ -97,7 +105,8 @@ class peer_health {
   std::map<node_id, keepalive_run> keepalives_;  // ordered, so that a seed replays the probes
   std::vector<node_id> fallbacks_;
   std::vector<node_id> told_;  // those of them that were in service at the last tick
-  std::function<void(node_id)> on_keepalive_;
+  std::function<void()> on_keepalive_;
+  std::function<bool()> stalled_ = [] { return false; };
   std::function<bool()> overloaded_ = [] { return false; };
   keepalive_cargo* cargo_ = nullptr;
   mutable std::pair<millis, millis> common_gap_{-1, 0};  // when it was last worked out, and what it was

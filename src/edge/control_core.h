@@ -6,6 +6,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
+#include "edge/health/health_source.h"
 #include "feed/follower.h"
 #include "feed/relay/outage_monitor.h"
 #include "placement/placement_service.h"
@@ -33,6 +34,7 @@ struct control_context {
   placement::options placement;
   std::function<bool()> takes_viewers = [] { return true; };
   const render::painter_check* painter = nullptr;
+  cluster::keepalive_cargo* cargo = nullptr;
 };
 
 class control_core {
@@ -40,9 +42,12 @@ class control_core {
   explicit control_core(control_context context);
 
   [[nodiscard]] const control_context& context() const { return context_; }
+  health_source& health() { return health_; }
 
  private:
   control_context context_;
+  health_source health_{context_.clock,  context_.inbox,  context_.peers, context_.view,
+                        context_.gossip, context_.outage, context_.cargo};
 };
 
 }  // namespace touchline::edge

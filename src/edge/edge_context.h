@@ -4,8 +4,8 @@
 #include "auth/credentials.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
-#include "cluster/peer_health.h"
 #include "edge/delivery/viewer_table.h"
+#include "edge/health/health_mirror.h"
 #include "edge/load/rendition_cap.h"
 #include "edge/screen_limit.h"
 #include "edge/session_urls.h"
@@ -27,7 +27,7 @@ struct edge_context {
   const feed::outage_monitor& outage;
   /// Notified whenever a match changes, or the feed is lost or regained.
   util::condition_waiters& feed_waiters;
-  cluster::peer_health& health;
+  health_mirror& health;
   sessions::session_store& sessions;
   const cluster::cluster_clock& time;
   placement::placement_service& placement;

@@ -68,7 +68,8 @@ class node final {
                   .placement = {context.settings.capacity, context.settings.cores, file_limit(),
                                 util::random_u64()},
                   .takes_viewers = [this] { return !status_.missed_a_rotation(); },
-                  .painter = &compositor_.painter()}),
+                  .painter = &compositor_.painter(),
+                  .cargo = session_store_->cargo()}),
         backups_(context, *feed_, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts()) {
@@ -80,7 +81,7 @@ class node final {
     if (!context.settings.agent_listen.empty()) {
       agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge()); });
     }
-    feed_->follow_panic([this] { return edge().health.panicking(); });
+    feed_->follow_panic([this] { return control_.health().peers().panicking(); });
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     feed_->watch([this](const feed::match& match) { note_feed_lag(match); });
   }

@@ -74,7 +74,7 @@ std::vector<node_id> player_routes::of(std::uint64_t random) const {
   return route;
 }
 
-failover_policy::failover_policy(util::scheduler& clock, cluster::peer_health& health,
+failover_policy::failover_policy(util::scheduler& clock, cluster::peer_liveness& health,
                                  const cluster::map_view& map, const load_table& loads)
     : clock_(clock), health_(health), map_(map), loads_(loads), forgetter_(clock) {
   forgetter_.every(forget_period_ms, [this] {

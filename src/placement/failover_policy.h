@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/peer_liveness.h"
 #include "model/types.h"
 #include "placement/load_table.h"
 
@@ -61,7 +62,7 @@ class player_routes {
 
 class failover_policy {
  public:
-  failover_policy(util::scheduler& clock, cluster::peer_health& health, const cluster::map_view& map,
+  failover_policy(util::scheduler& clock, cluster::peer_liveness& health, const cluster::map_view& map,
                   const load_table& loads);
 
   /// For a viewer of a machine that is out of service: a working machine, the same one while it answers.
@@ -101,7 +102,7 @@ class failover_policy {
   bool count_redirect(const session_id& session, std::uint64_t resource, int limit, millis span_ms);
 
   util::scheduler& clock_;
-  cluster::peer_health& health_;
+  cluster::peer_liveness& health_;
   const cluster::map_view& map_;
   const load_table& loads_;
   absl::flat_hash_map<std::pair<session_id, std::uint64_t>, redirects> recent_;

@@ -40,6 +40,12 @@ TEST_F(edge_door, holds_any_crowd_to_the_budget_while_the_network_is_short_and_t
   EXPECT_NEAR(accepted_a_second(5000, 1), 5000, 50);
 }
 
+TEST_F(edge_door, takes_its_part_of_what_an_empty_machine_lets_in) {
+  now = {.panicking = true, .doors = 2};
+  accepted_a_second(500, 2);
+  EXPECT_NEAR(accepted_a_second(500, 20), 10, 3);
+}
+
 TEST_F(edge_door, opens_in_the_end_to_a_crowd_that_does_the_network_no_harm) {
   now.panicking = true;
   accepted_a_second(1000, 2);

@@ -180,7 +180,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                  .compositor = compositor,
                  .run = compositor.thread(
                      host, [this](double cpu_ms) { return (cpu_ms * costs.slowdown) + costs.handover_ms; }),
-                 .placement = {.capacity = capacity, .seed = world.random()}}),
+                 .placement = {.capacity = capacity, .seed = world.random()},
+                 .cargo = real_sessions_ ? real_sessions_->cargo() : nullptr}),
         core({.control = control,
               .clock = host,
               .inbox = inbox,

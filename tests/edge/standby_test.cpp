@@ -106,7 +106,7 @@ TEST_F(standby, says_nothing_of_a_machine_whose_keepalives_were_not_coming) {
 }
 
 TEST_F(standby, a_site_knows_that_it_is_cut_off_only_when_several_others_fall_silent) {
-  const cluster::peer_health& health = net.edges[0].core.context().health;
+  const edge::health_mirror& health = net.edges[0].core.context().health;
   net.edges[1].host.pause();
   net.world.run_for(300);
   EXPECT_FALSE(health.just_cut_off());

@@ -1,6 +1,5 @@
 #include "edge/delivery/delivery_core.h"
 
-#include "cluster/peer_set.h"
 #include "placement/failover_policy.h"
 
 namespace touchline::edge {
@@ -10,32 +9,30 @@ delivery_core::delivery_core(const delivery_context& context)
       outage_(context.outage),
       takes_viewers_(context.control.context().takes_viewers),
       painter_(context.control.context().painter),
-      health_(context.clock, context.control.context().peers, context.view, context.control.context().gossip),
+      health_(context.clock, context.inbox, context.view, context.control.health()),
       urls_(context.view, context.signer, context.shared_urls),
       viewers_(context.clock, context.sessions),
       screens_(context.clock, context.sessions, viewers_, context.feed),
       load_(context.clock, context.view, context.link, viewers_, renditions_),
       door_(context.clock, context.link,
-            [this] { return door::conditions{viewers_.count(), health_.panicking()}; }),
+            [this] { return door::conditions{viewers_.count(), health_.panicking(), health_.loops()}; }),
       cdn_(context.clock, context.time, viewers_, load_, context.cdn, context.cdn_secret),
       stats_(context.clock, context.on_wait),
       feed_waiters_(context.clock, util::priority::reads),
-      placement_(placement::make_placement_service(context.clock, context.control.context().peers,
-                                                   context.view, context.control.context().gossip, health_,
-                                                   *this, context.control.context().placement)),
+      placement_(placement::make_placement_service(
+          context.clock, context.control.context().peers, context.view, context.control.context().gossip,
+          context.control.health().peers(), *this, context.control.context().placement)),
       edge_{context.clock, context.view,     context.feed, context.outage, feed_waiters_,
             health_,       context.sessions, context.time, *placement_,    context.signer,
             urls_,         viewers_,         renditions_,  screens_,       cdn_},
-      segments_(
-          edge_,
-          {context.clock, context.control.context().peers, context.view, context.control.context().gossip,
-           health_, context.feed, context.control.context().compositor, context.control.context().run,
-           context.control.context().threads, context.control.context().placement.cores},
-          context.link, load_, stats_),
-      keepalive_targets_timer_(context.clock) {
+      segments_(edge_,
+                {context.clock, context.control.context().peers, context.view,
+                 context.control.context().gossip, context.control.health().peers(), context.feed,
+                 context.control.context().compositor, context.control.context().run,
+                 context.control.context().threads, context.control.context().placement.cores},
+                context.link, load_, stats_) {
   load_.keep_time_for_reconnecting(context.control.context().placement.capacity == 0);
-  health_.carry(context.sessions.cargo());
-  health_.report_overload([this] { return load_.short_of_processor(); });
+  health_.answer_with([this] { return loop_health{viewers_.count() > 0, load_.short_of_processor()}; });
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
     renditions_.match_changed(match);
@@ -45,16 +42,7 @@ delivery_core::delivery_core(const delivery_context& context)
   context.outage.watch_feed([this] {
     segments_.feed_changed();
     feed_waiters_.notify();
-    choose_keepalive_targets();
   });
-  keepalive_targets_timer_.every(segment_period_ms / 4, [this] { choose_keepalive_targets(); });
-}
-
-/// A machine that has lost the feed sends none, so that its viewers' hedges are served. In a panic the others
-/// are likely to have lost it too.
-void delivery_core::choose_keepalive_targets() {
-  const bool vouches = viewers_.count() > 0 && (serving() || health_.panicking());
-  health_.send_keepalives_to(vouches ? cluster::fallbacks_of(edge_.view) : std::vector<node_id>());
 }
 
 std::uint32_t delivery_core::guests() const {
@@ -64,9 +52,8 @@ std::uint32_t delivery_core::guests() const {
     if (shard == nullptr || shard->home() == edge_.view.self()) {
       continue;
     }
-    const auto heard_ms = health_.last_keepalive_ms(shard->home());
-    const bool silent =
-        heard_ms && clock_.running_ms() - *heard_ms > health_.takeover_after_ms(shard->home());
+    const peer_report* home = health_.of(shard->home());
+    const bool silent = home != nullptr && home->silent_ms > home->takeover_after_ms;
     count += silent || !health_.in_service(shard->home()) ? viewers : 0;
   }
   return count;
@@ -129,7 +116,8 @@ void delivery_core::review_avoidance(const session_id& session) {
   // If the machine that it left had a fault, the viewer can go back once that has passed. If that machine was
   // well all along, the fault is between the two of them, and nobody else can see when it ends.
   const millis away_ms = clock_.now_ms() - viewer->place.since_ms;
-  if (health_.keepalives_unbroken_ms(viewer->came_from) < away_ms + segment_period_ms) {
+  const peer_report* left = health_.of(viewer->came_from);
+  if (left == nullptr || left->unbroken_ms < away_ms + segment_period_ms) {
     viewer->place.avoids.reset();
   }
 }

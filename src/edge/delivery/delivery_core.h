@@ -89,13 +89,11 @@ class delivery_core final : placement::viewer_host {
   bool release(const session_id& session) override;
   bool vacate(const session_id& session) override;
 
-  void choose_keepalive_targets();
-
   util::scheduler& clock_;
   const feed::outage_monitor& outage_;
   std::function<bool()> takes_viewers_;
   const render::painter_check* painter_;
-  cluster::peer_health health_;
+  health_mirror health_;
   session_urls urls_;
   viewer_table viewers_;
   screen_limit screens_;
@@ -111,7 +109,6 @@ class delivery_core final : placement::viewer_host {
   standby_handler standbys_{edge_, load_};
   double busy_before_ms_ = 0;
   std::uint64_t objects_before_ = 0;
-  util::timer keepalive_targets_timer_;
 };
 
 }  // namespace touchline::edge

@@ -51,7 +51,7 @@ void seating::asked(viewer_slot& viewer, const feed::match& match, track_id trac
 
 void seating::date(viewer_slot& viewer, const feed::match& match) const {
   millis since_ms = viewer.seat.since_ms.value_or(viewer.place.since_ms);
-  if (!match.seals.empty() && (!viewer.place.displaced || is_lost(viewer.came_from))) {
+  if (!match.seals.empty() && (!viewer.place.displaced || edge_.health.is_lost(viewer.came_from))) {
     const session_claims& session = viewer.place.session;
     const segment_number joined =
         std::min(std::max(session.joined, session.first_receipt + max_receipts_before_join), newest(match));
@@ -60,13 +60,6 @@ void seating::date(viewer_slot& viewer, const feed::match& match) const {
                                       ((held->sealed.number() - joined) * manifest::usual_segment_ms(match)));
   }
   viewer.seat.since_ms = since_ms;
-}
-
-bool seating::is_lost(node_id machine) const {
-  const auto heard_ms = edge_.health.last_keepalive_ms(machine);
-  return machine != edge_.view.self() &&
-         (!edge_.health.in_service(machine) ||
-          (heard_ms && edge_.clock.running_ms() - *heard_ms >= edge_.health.alarm_after_ms(machine)));
 }
 
 void seating::ready(const render::source_key& key, std::size_t bytes) {

@@ -43,7 +43,6 @@ class seating {
             viewer.place.since_ms, viewer.lease};
   }
   void date(viewer_slot& viewer, const feed::match& match) const;
-  [[nodiscard]] bool is_lost(node_id machine) const;
   [[nodiscard]] double bytes_for(const viewer_slot& viewer) const;
   void review();
   void seat_in_order(double link_bytes, double loop_viewers);

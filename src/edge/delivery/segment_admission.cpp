@@ -45,7 +45,7 @@ segment_admission::segment_admission(const edge_context& edge, const load_contro
       stayed_(hedge_counter("stay")),
       taken_over_(hedge_counter("served")),
       placed_elsewhere_(redirect_counter("placement")) {
-  edge_.health.on_keepalive([this](node_id /*from*/) { hedges_.notify(); });
+  edge_.health.watch([this] { hedges_.notify(); });
 }
 
 node_id segment_admission::previous_machine(const session_request& request) const {
@@ -66,29 +66,34 @@ bool segment_admission::hold_hedge(const session_request& request,
     tell_to_stay(request.reply, no_better);
     return true;
   }
-  const auto last_keepalive_ms = edge_.health.last_keepalive_ms(machine);
-  const millis left_ms = edge_.health.takeover_after_ms(machine) + load_.extra_silence_ms() -
-                         (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
-  const bool better_here = edge_.health.overloaded(machine) && edge_.placement.has_time_in_hand();
-  if (!last_keepalive_ms || left_ms <= 0 || !edge_.health.in_service(machine) || better_here) {
+  const peer_report* peer = edge_.health.of(machine);
+  if (takes_over_from(machine) || (peer->overloaded && edge_.placement.has_time_in_hand())) {
     taken_over_.Increment();
     return false;
   }
   // Only a keepalive that comes after the hedge counts, since the machine may have failed a moment ago.
-  const auto heard_again = [this, machine, last_keepalive_ms] {
-    return edge_.health.last_keepalive_ms(machine) != last_keepalive_ms;
+  const auto stays = [this, machine, last_ms = peer->last_keepalive_ms] {
+    return edge_.health.of(machine)->last_keepalive_ms != last_ms || edge_.health.panicking();
   };
-  hedges_.wait(heard_again, left_ms,
-               [this, heard_again, no_better, retry = std::move(retry),
+  // The time runs out only if the control loop has stopped reporting.
+  hedges_.wait([this, machine, stays] { return stays() || takes_over_from(machine); },
+               peer->takeover_after_ms + tune::max_peer_timeout_ms(),
+               [this, machine, stays, no_better, retry = std::move(retry),
                 query = std::string(request.http.query), reply = request.reply, session = request.session,
                 &match = request.match, track = request.track, country = request.country] {
-                 if (heard_again() || edge_.health.panicking()) {
+                 if (stays() || !takes_over_from(machine)) {
                    tell_to_stay(reply, no_better);
                  } else if (reply.open()) {
                    retry({{.query = query}, reply, session, match, track, country});
                  }
                });
   return true;
+}
+
+bool segment_admission::takes_over_from(node_id machine) const {
+  const peer_report* peer = edge_.health.of(machine);
+  return peer == nullptr || !edge_.health.in_service(machine) ||
+         peer->silent_ms >= peer->takeover_after_ms + load_.extra_silence_ms();
 }
 
 void segment_admission::tell_to_stay(const http::response_handle& reply, bool no_better) {

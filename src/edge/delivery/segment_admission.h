@@ -34,6 +34,8 @@ class segment_admission {
  private:
   /// Where the player says that it was waiting, or else the session's first machine.
   [[nodiscard]] node_id previous_machine(const session_request& request) const;
+  /// Nothing shows that the machine is alive.
+  [[nodiscard]] bool takes_over_from(node_id machine) const;
   void tell_to_stay(const http::response_handle& reply, bool no_better);
 
   edge_context edge_;

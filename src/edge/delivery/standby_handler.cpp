@@ -1,7 +1,6 @@
 #include "edge/delivery/standby_handler.h"
 
 #include "edge/delivery/segment_query.h"
-#include "model/tunables.h"
 
 namespace touchline::edge {
 namespace {
@@ -20,11 +19,8 @@ void answer(const http::response_handle& reply, bool silent) {
 }  // namespace
 
 standby_handler::standby_handler(const edge_context& edge, const load_controller& load)
-    : edge_(edge),
-      load_(load),
-      held_(edge.clock, util::priority::writes),
-      review_timer_(edge.clock),
-      sweep_timer_(edge.clock) {
+    : edge_(edge), load_(load), held_(edge.clock, util::priority::writes), sweep_timer_(edge.clock) {
+  edge_.health.watch([this] { review(); });
   sweep_timer_.every(sweep_every_ms, [this] { held_.notify(); });
 }
 
@@ -41,8 +37,8 @@ void standby_handler::get(const http::request& request, http::response_handle re
   }
   std::shared_ptr<watch>& watching = watches_[*machine];
   if (!watching) {
-    watching = std::make_shared<watch>(watch{.since_ms = edge_.clock.running_ms()});
-    review_timer_.once(0, [this] { review(); });
+    watching = std::make_shared<watch>();
+    judge(*machine, *watching);
   }
   // Waits end up to 1% early, at round times, so that many share one wake-up.
   const millis early_ms = (edge_.clock.now_ms() + *wait_ms) % (*wait_ms / 100 + 1);
@@ -57,34 +53,25 @@ void standby_handler::get(const http::request& request, http::response_handle re
 }
 
 void standby_handler::review() {
-  millis next_ms = tune::keepalive_every_ms();
   bool alarm = false;
   for (const auto& [machine, watching] : watches_) {
-    if (const millis left_ms = time_to_alarm_ms(machine, *watching); left_ms > 0) {
-      next_ms = std::min(next_ms, left_ms);
-    } else {
-      alarm = watching->silent = true;
-    }
+    judge(machine, *watching);
+    alarm |= watching->silent;
   }
   absl::erase_if(watches_,
                  [](const auto& each) { return each.second->silent || each.second.use_count() == 1; });
   if (alarm) {
     held_.notify();
   }
-  if (!watches_.empty()) {
-    review_timer_.once(next_ms, [this] { review(); });
-  }
 }
 
-millis standby_handler::time_to_alarm_ms(node_id machine, const watch& watching) const {
-  // A machine sends keepalives only to its own shards' fallbacks, so their absence means nothing unless they
-  // came.
-  const std::optional<millis> heard_ms = edge_.health.last_keepalive_ms(machine);
-  if (edge_.health.panicking() || !heard_ms || *heard_ms < watching.since_ms - segment_period_ms) {
-    return tune::keepalive_every_ms();
+/// A machine sends keepalives only to its fallbacks, so their absence means nothing unless they came.
+void standby_handler::judge(node_id machine, watch& watching) const {
+  if (const peer_report* peer = edge_.health.of(machine)) {
+    watching.was_heard |= peer->silent_ms <= segment_period_ms;
+    watching.silent = watching.was_heard && !edge_.health.panicking() &&
+                      peer->silent_ms >= peer->alarm_after_ms + load_.extra_silence_ms();
   }
-  return *heard_ms + edge_.health.alarm_after_ms(machine) + load_.extra_silence_ms() -
-         edge_.clock.running_ms();
 }
 
 }  // namespace touchline::edge

@@ -25,19 +25,17 @@ class standby_handler {
  private:
   /// Shared by all the requests that watch one machine.
   struct watch {
-    millis since_ms = 0;  // on the clock that leaves out stalls
+    bool was_heard = false;  // within a period of the watch's start, or since
     bool silent = false;
   };
 
   void review();
-  /// How much longer the machine may stay silent before the alarm.
-  [[nodiscard]] millis time_to_alarm_ms(node_id machine, const watch& watching) const;
+  void judge(node_id machine, watch& watching) const;
 
   edge_context edge_;
   const load_controller& load_;
   absl::flat_hash_map<node_id, std::shared_ptr<watch>> watches_;
   util::condition_waiters held_;
-  util::timer review_timer_;
   util::timer sweep_timer_;
   prometheus::Gauge& standbys_ =
       util::summed_gauge("touchline_standbys", "Standby requests that are held here.");

@@ -17,7 +17,7 @@ constexpr double widest_while_tight = 0.95;
 /// The door itself ends the panic, long before the storm. Callers who outlast this are no storm, but a crowd.
 constexpr millis longest_storm_ms = 30'000;
 /// So that an empty edge can fill, and its operators can reach it.
-constexpr std::uint32_t least_viewers_at_door = 100;
+constexpr double least_viewers_at_door = 100;
 
 util::tunable<double> dials_per_viewer_s(
     {"dials_per_viewer_s", 0.2, "connections a second", 0.001, 1e6,
@@ -27,7 +27,6 @@ util::tunable<double> dials_per_viewer_s(
 
 door::door(util::scheduler& clock, viewer_link& link, std::function<conditions()> read)
     : clock_(clock), link_(link), read_(std::move(read)), reviewed_ms_(clock.now_ms()), reviewer_(clock) {
-  share_gauge_.Set(share_);
   reviewer_.every(door_review_ms, [this] { review(); });
 }
 
@@ -41,7 +40,8 @@ void door::review() {
   lately_shut_s_ = share_ == 1 ? 0 : (lately_shut_s_ * door_memory) + ((1 - share_) * elapsed_ms / 1000);
 
   const conditions now = read_();
-  const double budget = dials_per_viewer_s() * std::max(now.viewers, least_viewers_at_door);
+  const auto doors = static_cast<double>(now.doors);
+  const double budget = dials_per_viewer_s() * std::max<double>(now.viewers, least_viewers_at_door / doors);
   const double within_budget = lately_ignored_ > 0 ? budget * lately_shut_s_ / lately_ignored_ : 1;
   if (now.panicking) {
     longest_until_ms_ = now_ms + longest_storm_ms;
@@ -50,6 +50,7 @@ void door::review() {
     tight_until_ms_ = std::min(now_ms + segment_period_ms, longest_until_ms_);
   }
   const double share = now_ms < tight_until_ms_ ? std::min(within_budget, widest_while_tight) : 1;
+  share_gauge_.Set(share / doors);
   if (share == share_) {
     return;
   }
@@ -58,7 +59,6 @@ void door::review() {
   }
   share_ = share;
   link_.let_in(share);
-  share_gauge_.Set(share);
 }
 
 }  // namespace touchline::edge

@@ -8,6 +8,8 @@
 // It goes by SYNs, since most of a storm's handshakes are given up before they could be accepted. The kernel
 // counts only those that it ignores, so a few are ignored even within the budget.
 //
+// Each viewer loop has a listener and a door of its own. The kernel spreads callers evenly over them.
+//
 // It is tight from the start of a panic until callers are within the budget. At other times it is wide open,
 // since a surge and a lost site's viewers need a burst. A short processor needs no rate: the queue of callers
 // is then kept short (load_controller::limit_backlog). See journal/door.md.
@@ -26,6 +28,7 @@ class door {
   struct conditions {
     std::uint32_t viewers = 0;
     bool panicking = false;  // as cluster::peer_health says
+    std::size_t doors = 1;   // on this machine
   };
 
   door(util::scheduler& clock, viewer_link& link, std::function<conditions()> read);
@@ -46,9 +49,9 @@ class door {
   double lately_ignored_ = 0;
   double lately_shut_s_ = 0;
   util::timer reviewer_;
-  prometheus::Gauge& share_gauge_ =
-      util::gauge("touchline_door_open_ratio",
-                  "The share of new connections that this edge lets in: 1 unless the network is short.");
+  prometheus::Gauge& share_gauge_ = util::summed_gauge(
+      "touchline_door_open_ratio",
+      "The share of new connections that this edge lets in: 1 unless the network is short.");
 };
 
 }  // namespace touchline::edge
