@@ -7,9 +7,11 @@
 #include "media/cenc/drm_systems.h"
 #include "media/cenc/key_groups.h"
 #include "media/fmp4.h"
+#include "media/hevc/slices.h"
 #include "media/key_frame.h"
 #include "media/multiplex.h"
 #include "media/retiming.h"
+#include "media/video_track.h"
 #include "pixels/real_video.h"
 #include "support/multiplex.h"
 #include "util/bytes.h"
@@ -92,7 +94,7 @@ TEST(named_key, leaves_every_offset_right) {
 class encryption : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(encryption, changes_every_sample_and_ffmpeg_restores_each) {
-  const auto video = encode_hls(fmt::format("{} -f lavfi -i anoisesrc=d=2.4 -c:v libx264 {}",
+  const auto video = encode_hls(fmt::format("{} -f lavfi -i anoisesrc=d=2.4 {}",
                                             moving_picture(10, 2.4, "160x96") + ",fade=in:d=2", GetParam()));
   std::string clear = video.init;
   std::string encrypted = protect(video.init);
@@ -113,26 +115,27 @@ TEST_P(encryption, changes_every_sample_and_ffmpeg_restores_each) {
   EXPECT_NE(checksums(encrypted, "-v fatal -c copy", "fedcba9876543210"), expected);
 }
 
-// ffmpeg's own reader of H.264 says where each header ends.
+// ffmpeg's own reader says where each header ends.
 TEST_P(encryption, leaves_exactly_each_slice_header_clear) {
-  const auto video = encode_hls(
-      fmt::format("{} -c:v libx264 {}", moving_picture(10, 1.5, "160x96") + ",fade=in:d=2", GetParam()));
+  const auto video =
+      encode_hls(fmt::format("{} {}", moving_picture(10, 1.5, "160x96") + ",fade=in:d=2", GetParam()));
   const testing::scratch_folder folder;
   util::write_file(folder.path() / "in.mp4", video.init + video.segments.at(0));
   testing::ffmpeg(
       fmt::format("-v info -i {0}/in.mp4 -c copy -bsf:v trace_headers -f null - 2>&1 | sed -n "
                   "'s/.*trace_headers @ [^ ]* //p' | "
-                  "awk '/^[A-Z]/ {{ if (slice) print int((end + 7) / 8); slice = /^Slice Header/; next }} "
+                  "awk '/^[A-Z]/ {{ if (slice) print int((end + 7) / 8); slice = /^Slice.* Header/; next }} "
                   "{{ end = $1 + length($3) }} END {{ if (slice) print int((end + 7) / 8) }}' >{0}/out",
                   folder.path().string()));
 
   const cenc::sample_mapper mapper(video.init);
+  const bool is_hevc = media::locate_video_track(video.init).codec == media::video_codec::hevc;
   std::string found;
   for (const std::string_view sample : media::samples_of(video.segments.at(0), 1)) {
     const cenc::subsample_map map = mapper.map(1, sample).value();
     std::size_t index = 0;
     for (const std::string_view nal : media::h264::split_sample(sample)) {
-      if (media::h264::is_slice(nal)) {
+      if (is_hevc ? media::hevc::is_slice(nal) : media::h264::is_slice(nal)) {
         const std::size_t clear_bytes = nal.size() - map.at(index++).protected_bytes;
         found += fmt::format("{}\n", media::h264::unescape(nal.substr(0, clear_bytes)).size());
       }
@@ -142,11 +145,22 @@ TEST_P(encryption, leaves_exactly_each_slice_header_clear) {
   EXPECT_EQ(found, util::read_file(folder.path() / "out"));
 }
 
-INSTANTIATE_TEST_SUITE_P(profiles, encryption,
-                         ::testing::Values("-profile:v baseline -x264-params slices=3",
-                                           "-preset slow -x264-params bframes=3:weightp=2:cqm=jvt -c:a ac3",
-                                           "-flags +ildct+ilme -x264-params no-deblock=1",
-                                           "-pix_fmt yuv444p10le", "-pix_fmt gray -tag:v avc3"));
+INSTANTIATE_TEST_SUITE_P(
+    profiles, encryption,
+    ::testing::Values("-c:v libx264 -profile:v baseline -x264-params slices=3",
+                      "-c:v libx264 -preset slow -x264-params bframes=3:weightp=2:cqm=jvt -c:a ac3",
+                      "-c:v libx264 -flags +ildct+ilme -x264-params no-deblock=1",
+                      "-c:v libx264 -pix_fmt yuv444p10le", "-c:v libx264 -pix_fmt gray -tag:v avc3"));
+INSTANTIATE_TEST_SUITE_P(
+    hevc, encryption,
+    ::testing::Values(
+        "-c:v libx265 -x265-params log-level=none:pools=2:weightb=1:ref=4 -c:a eac3 -ac 6",
+        "-c:v libx265 -pix_fmt yuv420p10le -tag:v hvc1 -x265-params "
+        "log-level=none:pools=2:ctu=16:slices=3:open-gop=0:temporal-layers=1:scaling-list=default",
+        "-c:v libx265 -pix_fmt gray -x265-params "
+        "log-level=none:pools=none:info=0:no-deblock=1:repeat-headers=1",
+        "-c:v libx265 -pix_fmt yuv444p -x265-params "
+        "log-level=none:pools=2:ctu=32:no-sao=1:no-temporal-mvp=1"));
 
 TEST(encrypted_parts, joined_are_the_same_bytes_as_their_segment) {
   const auto video =
@@ -191,8 +205,8 @@ TEST(encrypted_input, is_described_as_its_clear_form_and_keeps_its_tables_when_i
 
 TEST(unfit_video, is_refused_with_the_cause) {
   const std::string picture = moving_picture(5, 0.4, "160x720");
-  const auto hevc = encode_hls(picture + " -c:v libx265 -x265-params log-level=none");
-  EXPECT_THAT(cenc::check_encryptable(hevc.init), Optional(HasSubstr("not H.264")));
+  const auto other = encode_hls(picture + " -c:v mpeg4");
+  EXPECT_THAT(cenc::check_encryptable(other.init), Optional(HasSubstr("neither H.264 nor HEVC")));
   const auto sliced = encode_hls(picture + " -c:v libx264 -x264-params slices=43");
   EXPECT_THAT(cenc::check_encryptable(sliced.init, sliced.segments.at(0)), Optional(HasSubstr("42 slices")));
   const auto muxed = encode_hls(picture + " -f lavfi -i sine=d=0.4 -c:v libx264");

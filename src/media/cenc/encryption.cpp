@@ -8,14 +8,16 @@
 #include "media/fragment_flags.h"
 #include "media/h264/avc_track.h"
 #include "media/h264/slices.h"
+#include "media/hevc/configuration.h"
+#include "media/hevc/slices.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
+#include "media/video_track.h"
 
 namespace touchline::media::cenc {
 namespace {
 
 constexpr std::size_t entry_list_header_bytes = 8;
-constexpr std::size_t visual_entry_bytes = 78;
 constexpr std::size_t nal_length_bytes = 4;
 constexpr std::uint32_t scheme_version = 0x10000;
 
@@ -29,20 +31,32 @@ content content_of(std::string_view trak) {
   return handler == "soun" ? content::sound : content::other;
 }
 
-std::vector<h264::parameter_sets> parameter_sets_of(std::string_view trak) {
-  std::string_view entries =
-      field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(entry_list_header_bytes).rest();
-  const auto entry = take_box(entries);
-  require(entry && (entry->type == "avc1" || entry->type == "avc3"), "its pictures are not H.264");
-  require(entries.empty(), "a track has several sample descriptions");
-  return h264::read_configuration(
-      find_box(field_reader(entry->content).skip(visual_entry_bytes).rest(), {"avcC"}));
-}
-
 /// Slices of the Extended profile, and of further layers or views.
 bool is_unusual_slice(std::string_view nal) {
   constexpr std::array types{2, 3, 4, 19, 20, 21};
   return std::ranges::count(types, static_cast<int>(h264::type_of(nal))) > 0;
+}
+
+using header_measure = std::function<std::size_t(std::string_view nal)>;
+
+header_measure clear_bytes_for(std::string_view trak) {
+  std::string_view entries =
+      field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(entry_list_header_bytes).rest();
+  const box entry = take_box(entries).value_or(box{});
+  const std::optional<video_codec> codec = video_codec_of(entry.type);
+  require(codec.has_value(), "its pictures are neither H.264 nor HEVC");
+  require(entries.empty(), "a track has several sample descriptions");
+  if (codec == video_codec::hevc) {
+    return [known = hevc::read_configuration(configuration_of(entry))](std::string_view nal) {
+      // Dolby Vision wraps the slices of a second layer in this type, and they would pass clear.
+      require(static_cast<int>(hevc::type_of(nal)) != 63, "it has layers or views");
+      return hevc::is_slice(nal) ? hevc::read_slice_header(nal, known).bytes : nal.size();
+    };
+  }
+  return [known = h264::read_configuration(configuration_of(entry))](std::string_view nal) {
+    require(!is_unusual_slice(nal), "it has data partitions, layers or views");
+    return h264::is_slice(nal) ? h264::slice_header_bytes(nal, known) : nal.size();
+  };
 }
 
 void append_scheme(std::string& out, std::string_view format, content kind, const model::content_key& key) {
@@ -100,8 +114,7 @@ sample_mapper::sample_mapper(std::string_view init) {
     const bool is_new =
         tracks_
             .try_emplace(field_after_dates(find_box(child->content, {"tkhd"})), kind != content::other,
-                         kind == content::picture ? parameter_sets_of(child->content)
-                                                  : std::vector<h264::parameter_sets>())
+                         kind == content::picture ? clear_bytes_for(child->content) : header_measure())
             .second;
     require(is_new, "two of its tracks have one id");
   }
@@ -111,14 +124,13 @@ sample_mapper::sample_mapper(std::string_view init) {
 std::optional<subsample_map> sample_mapper::map(std::uint32_t track_id, std::string_view sample) const {
   const auto found = tracks_.find(track_id);
   require(found != tracks_.end(), "it has a track that its initialisation segment lacks");
-  const auto& [encrypted, video] = found->second;
+  const auto& [encrypted, clear_bytes_of] = found->second;
   if (!encrypted) {
     return std::nullopt;
   }
   subsample_map map;
-  for (const std::string_view nal : h264::split_sample(video.empty() ? "" : sample)) {
-    require(!is_unusual_slice(nal), "it has data partitions, layers or views");
-    const std::size_t clear_bytes = h264::is_slice(nal) ? h264::slice_header_bytes(nal, video) : nal.size();
+  for (const std::string_view nal : h264::split_sample(clear_bytes_of ? sample : "")) {
+    const std::size_t clear_bytes = clear_bytes_of(nal);
     append(map, {nal_length_bytes + clear_bytes, nal.size() - clear_bytes});
   }
   return map;
@@ -184,7 +196,7 @@ std::optional<std::string> check_encryptable(std::string_view init, std::optiona
     return std::nullopt;
   } catch (const unsupported& cause) {
     return std::string("This match is protected, and this video cannot be encrypted: ") + cause.what() +
-           ". Send H.264 in fMP4, as `touchline ingest` does.";
+           ". Send H.264 or HEVC in fMP4, as `touchline ingest` does.";
   }
 }
 

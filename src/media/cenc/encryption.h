@@ -4,14 +4,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "media/cenc/cbcs.h"
-#include "media/h264/parameter_sets.h"
 #include "model/match.pb.h"
 
 namespace touchline::media::cenc {
@@ -27,7 +26,8 @@ class sample_mapper {
  private:
   struct track {
     bool encrypted = false;
-    std::vector<h264::parameter_sets> video;  // empty for sound
+    /// How much of a NAL unit stays clear. Null for sound.
+    std::function<std::size_t(std::string_view nal)> clear_bytes;
   };
 
   std::map<std::uint32_t, track> tracks_;

@@ -54,7 +54,7 @@ void append_nal(std::string& out, std::string_view rbsp) {
 }
 
 std::uint32_t bit_reader::bits(unsigned count) {
-  require(position_ + count <= bytes_.size() * 8, "an H.264 header is cut short");
+  require(position_ + count <= bytes_.size() * 8, "a header is cut short");
   std::uint32_t value = 0;
   for (; count > 0; --count) {
     value = value << 1 | (bit_at(bytes_, position_++) ? 1 : 0);
@@ -65,7 +65,7 @@ std::uint32_t bit_reader::bits(unsigned count) {
 std::uint32_t bit_reader::ue() {
   unsigned zeros = 0;
   while (!flag()) {
-    require(++zeros < 31, "an H.264 header is damaged");
+    require(++zeros < 31, "a header is damaged");
   }
   return (1U << zeros) - 1 + bits(zeros);
 }
@@ -73,6 +73,19 @@ std::uint32_t bit_reader::ue() {
 std::int32_t bit_reader::se() {
   const auto code = static_cast<std::int32_t>(ue());
   return code % 2 != 0 ? (code + 1) / 2 : -code / 2;
+}
+
+bit_reader& bit_reader::skip(std::size_t count) {
+  require(count <= (bytes_.size() * 8) - position_, "a header is cut short");
+  position_ += count;
+  return *this;
+}
+
+bit_reader& bit_reader::skip_codes(std::size_t count) {
+  for (; count > 0; --count) {
+    ue();
+  }
+  return *this;
 }
 
 std::size_t bit_reader::remaining() const {

@@ -1,4 +1,5 @@
-// The bit strings inside H.264 NAL units (ITU-T H.264, 7.2 and 9.1), and their emulation prevention (7.4.1).
+// The bit strings inside NAL units (ITU-T H.264, 7.2 and 9.1), and their emulation prevention (7.4.1). HEVC
+// has the same.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +24,9 @@ class bit_reader {
   bool flag() { return bits(1) != 0; }
   std::uint32_t ue();
   std::int32_t se();
+  bit_reader& skip(std::size_t count);
+  /// Exp-Golomb codes, signed or not.
+  bit_reader& skip_codes(std::size_t count);
 
   [[nodiscard]] std::size_t position() const { return position_; }
   /// The bits that are left before the stop bit.

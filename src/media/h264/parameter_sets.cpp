@@ -54,7 +54,7 @@ double read_frame_rate(bit_reader& in) {
   if (!in.flag()) {
     return 0;
   }
-  read_vui_transfer(in);
+  read_signal_type(in);
   if (in.flag()) {  // chroma location
     in.ue();
     in.ue();

@@ -20,12 +20,6 @@ int list_count(slice_type type) {
   return type == slice_type::i ? 0 : 1 + static_cast<int>(type == slice_type::b);
 }
 
-void skip_codes(bit_reader& in, int count) {
-  for (; count > 0; --count) {
-    in.ue();
-  }
-}
-
 /// From colour_plane_id to redundant_pic_cnt.
 void skip_picture_order(bit_reader& in, bool idr, const parameter_sets& stream) {
   const auto& [sps, pps] = stream;
@@ -33,20 +27,20 @@ void skip_picture_order(bit_reader& in, bool idr, const parameter_sets& stream) 
   in.bits(sps.frame_num_bits);
   const bool is_field = sps.interlaced && in.flag();
   in.bits(is_field ? 1 : 0);
-  skip_codes(in, idr ? 1 : 0);
+  in.skip_codes(idr ? 1 : 0);
   in.bits(sps.order_count_bits);
-  skip_codes(in, sps.order_count_deltas ? 1 : 0);
+  in.skip_codes(sps.order_count_deltas ? 1 : 0);
   const bool counts_order = sps.order_count_bits != 0 || sps.order_count_deltas;
-  skip_codes(in, counts_order && pps.bottom_order_count && !is_field ? 1 : 0);
-  skip_codes(in, pps.redundant_pictures ? 1 : 0);
+  in.skip_codes(counts_order && pps.bottom_order_count && !is_field ? 1 : 0);
+  in.skip_codes(pps.redundant_pictures ? 1 : 0);
 }
 
 void skip_weights(bit_reader& in, std::span<const std::uint32_t> references, bool has_chroma) {
-  skip_codes(in, has_chroma ? 2 : 1);
+  in.skip_codes(has_chroma ? 2 : 1);
   for (std::uint32_t left : references) {
     for (; left > 0; --left) {
-      skip_codes(in, in.flag() ? 2 : 0);
-      skip_codes(in, has_chroma && in.flag() ? 4 : 0);
+      in.skip_codes(in.flag() ? 2 : 0);
+      in.skip_codes(has_chroma && in.flag() ? 4 : 0);
     }
   }
 }
@@ -79,7 +73,7 @@ void skip_marking(bit_reader& in, bool idr) {
   } else if (in.flag()) {
     while (const std::uint32_t operation = in.ue()) {
       require(operation < arguments.size(), "a slice header is damaged");
-      skip_codes(in, arguments.at(operation));
+      in.skip_codes(arguments.at(operation));
     }
   }
 }
@@ -109,8 +103,8 @@ slice_header read_header(std::string_view rbsp, bit_reader& in, const parameter_
 
 /// All that follows dec_ref_pic_marking().
 void skip_header_end(bit_reader& in, slice_type type, const picture_parameters& pps) {
-  skip_codes(in, pps.cabac && type != slice_type::i ? 2 : 1);  // cabac_init_idc and slice_qp_delta
-  skip_codes(in, pps.controls_deblocking && in.ue() != deblocking_off ? 2 : 0);
+  in.skip_codes(pps.cabac && type != slice_type::i ? 2 : 1);  // cabac_init_idc and slice_qp_delta
+  in.skip_codes(pps.controls_deblocking && in.ue() != deblocking_off ? 2 : 0);
 }
 
 }  // namespace
@@ -119,7 +113,7 @@ std::vector<std::string_view> split_sample(std::string_view sample) {
   std::vector<std::string_view> units;
   for (field_reader fields(sample); !fields.rest().empty();) {
     const std::uint32_t size = fields.u32();
-    require(size > 0 && size <= fields.rest().size(), "a sample is not a series of H.264 NAL units");
+    require(size > 0 && size <= fields.rest().size(), "a sample is not a series of NAL units");
     units.push_back(fields.rest().substr(0, size));
     fields.skip(size);
   }
@@ -140,7 +134,7 @@ std::size_t slice_header_bytes(std::string_view nal, std::span<const parameter_s
   const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
   bit_reader start(rbsp);
   start.bits(8);
-  skip_codes(start, 2);  // first_mb_in_slice and slice_type
+  start.skip_codes(2);  // first_mb_in_slice and slice_type
   const auto stream = std::ranges::find(known, start.ue(), [](const auto& each) { return each.picture.id; });
   require(stream != known.end(), unknown_pps);
   bit_reader in(rbsp);
@@ -152,7 +146,7 @@ std::string allow_other_types(std::string_view nal, const parameter_sets& stream
   const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
   bit_reader start(rbsp);
   start.bits(8);
-  skip_codes(start, 2);
+  start.skip_codes(2);
   bit_reader end(rbsp);
   const slice_header slice = read_header(rbsp, end, stream);
   skip_header_end(end, slice.type, stream.picture);
@@ -231,7 +225,7 @@ void append_moved_slice(std::string& out, std::string_view nal, const parameter_
   require(!to.cabac || slice.type == slice_type::i || in.ue() == 0, "a slice has another cabac_init_idc");
   const std::int32_t qp = from.picture.initial_qp + in.se();
   const bool deblocked = in.ue() != deblocking_off;
-  skip_codes(in, deblocked ? 2 : 0);
+  in.skip_codes(deblocked ? 2 : 0);
   bit_writer header = write_slice_header(slice, to, slice.first_macroblock, qp, deblocked);
   if (to.cabac) {
     append_nal(out, header.finish(true) + rbsp.substr((in.position() + 7) / 8));
