@@ -43,11 +43,15 @@ class control_core {
 
   [[nodiscard]] const control_context& context() const { return context_; }
   health_source& health() { return health_; }
+  [[nodiscard]] const render::render_cache& cache() const { return cache_; }
 
  private:
   control_context context_;
   health_source health_{context_.clock,  context_.inbox,  context_.peers, context_.view,
                         context_.gossip, context_.outage, context_.cargo};
+  render::render_cache cache_{{context_.clock, context_.inbox, context_.peers, context_.view, context_.gossip,
+                               health_.peers(), context_.feed, context_.compositor, context_.run,
+                               context_.threads, context_.placement.cores}};
 };
 
 }  // namespace touchline::edge

@@ -145,8 +145,12 @@ std::string compositor::box(combination choice) const {
 }
 
 std::string compositor::plain() const {
+  return plain_head() + *prepared_->base;
+}
+
+std::string compositor::plain_head() const {
   const std::string descriptor = prepared_->texts.plain();
-  return prepared_->assemble(descriptor, transform(*prepared_->base, descriptor, 1), *prepared_->base);
+  return prepared_->assemble(descriptor, transform(*prepared_->base, descriptor, 1), {});
 }
 
 std::string overlay_box(const model::seal& sealed, std::string_view descriptor, int part) {

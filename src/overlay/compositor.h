@@ -29,6 +29,8 @@ class compositor {
   [[nodiscard]] std::string box(combination choice) const;
   /// A composite with the plain descriptor, at one round.
   [[nodiscard]] std::string plain() const;
+  /// The same without its base.
+  [[nodiscard]] std::string plain_head() const;
 
  private:
   struct prepared;

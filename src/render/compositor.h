@@ -24,10 +24,10 @@ class prepared_source {
   /// What follows render()'s bytes in every variant, or null. Each machine has it already, so it is neither
   /// copied into an object nor sent to a site peer.
   [[nodiscard]] virtual shared_bytes tail() const { return nullptr; }
-  /// What is sent when there is no time for that. It runs on the loop, once.
+  /// What is sent when there is no time for that. It runs once on each viewer loop that needs it.
   [[nodiscard]] virtual buffer_chain plain() const = 0;
-  /// render() has nothing left to draw, and costs what plain() does. So it runs on the loop, and is never
-  /// given up.
+  /// render() has nothing left to draw, and costs what plain() does. So it runs on a viewer loop, and is
+  /// never given up. Once it is true of a variant it stays so.
   [[nodiscard]] virtual bool only_joins(combination /*variant*/) const { return false; }
 };
 

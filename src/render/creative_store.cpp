@@ -15,11 +15,16 @@ constexpr millis idle_pause_ms = 2000;
 }  // namespace
 
 void creative_store::match_changed(const feed::match& match) {
-  at_first_sight_.try_emplace(match.info.id(), match.info.choices().advertising().creatives_size());
+  const bool is_new =
+      at_first_sight_.try_emplace(match.info.id(), match.info.choices().advertising().creatives_size())
+          .second;
   bool added = false;
   for (int index = 0; index < match.info.choices().advertising().creatives_size(); ++index) {
     const creative_key key{match.info.id(), index};
     added |= record_of(key) != nullptr && held_.try_emplace(key).second;
+  }
+  if (is_new || added) {
+    take_stock();
   }
   if (added && !fetching_) {
     timer_.once(0, [this] { review(); });
@@ -38,6 +43,7 @@ const model::creative* creative_store::record_of(creative_key key) const {
 
 void creative_store::review() {
   std::erase_if(held_, [this](const auto& each) { return record_of(each.first) == nullptr; });
+  take_stock();
   const auto is_missing = [](const auto& each) { return !each.second.whole_at; };
   missing_.Set(static_cast<double>(std::ranges::count_if(held_, is_missing)));
   const auto next = std::ranges::min_element(
@@ -61,26 +67,37 @@ void creative_store::add_page(creative_key key, const shared_bytes& page) {
   if (added && held.pages == record->page_hashes_size()) {
     held.media->slots = record->slots();
     held.whole_at = feed_.find(key.first)->next();
+    take_stock();
   }
   timer_.once(added ? page_pause_ms : idle_pause_ms, [this] { review(); });
 }
 
-bool creative_store::can_show(const source_key& key, const model::advertising& all,
+bool creative_stock::can_show(const source_key& key, const model::advertising& all,
                               const model::seal& sealed) const {
   return std::ranges::all_of(key.ads.shown(), [&](creative_id creative) {
-    const auto held = held_.find({key.match, creative});
-    const auto whole_at = held != held_.end() ? held->second.whole_at : std::nullopt;
+    const auto held = whole_at.find({key.match, creative});
     // The earlier parts of the segment that was open then have shown the match, and an ad's would not decode.
-    return whole_at && (key.part == 0 || key.sequence != *whole_at) &&
+    return held != whole_at.end() && (key.part == 0 || key.sequence != held->second) &&
            ads::fits(all.creatives(creative), sealed);
   });
 }
 
-bool creative_store::is_catching_up(match_id match) const {
-  return std::ranges::any_of(held_, [&](const auto& each) {
-    return each.first.first == match && !each.second.whole_at &&
-           each.first.second < at_first_sight_.at(match);
-  });
+void creative_store::take_stock() {
+  creative_stock now;
+  for (const auto& [match, count] : at_first_sight_) {
+    now.caught_up.insert(match);
+  }
+  for (const auto& [key, held] : held_) {
+    if (held.whole_at) {
+      now.whole_at[key] = *held.whole_at;
+    } else if (key.second < at_first_sight_.at(key.first)) {
+      now.caught_up.erase(key.first);
+    }
+  }
+  if (now != stock_) {
+    stock_ = now;
+    on_change_(std::make_shared<const creative_stock>(std::move(now)));
+  }
 }
 
 creative_store::media_list creative_store::media_of(const source_key& key) const {

@@ -10,17 +10,19 @@ class metadata_source final : public prepared_source {
   metadata_source(const model::match_info& match, const model::seal& sealed, shared_bytes base,
                   std::shared_ptr<overlay::part_proofs> proofs, const source_key& key)
       : overlays_(match, sealed, base, std::move(proofs), key.part),
-        video_(key.boxes_only ? nullptr : std::move(base)) {}
+        base_(std::move(base)),
+        boxes_only_(key.boxes_only) {}
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
-    return {share(video_ ? overlays_.head(variant) : overlays_.box(variant))};
+    return {share(boxes_only_ ? overlays_.box(variant) : overlays_.head(variant))};
   }
-  [[nodiscard]] shared_bytes tail() const override { return video_; }
-  [[nodiscard]] buffer_chain plain() const override { return {share(overlays_.plain())}; }
+  [[nodiscard]] shared_bytes tail() const override { return boxes_only_ ? nullptr : base_; }
+  [[nodiscard]] buffer_chain plain() const override { return {share(overlays_.plain_head()), base_}; }
 
  private:
   overlay::compositor overlays_;
-  shared_bytes video_;
+  shared_bytes base_;
+  bool boxes_only_;
 };
 
 }  // namespace

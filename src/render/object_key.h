@@ -31,4 +31,10 @@ struct object_key {
   auto operator<=>(const object_key&) const = default;
 };
 
+/// Objects are rendered and delivered in their table's order. With this hash that is the same in every
+/// process, so a seed replays a simulation. The table mixes the bits.
+struct unseeded_hash {
+  std::size_t operator()(combination variant) const { return variant.packed(); }
+};
+
 }  // namespace touchline::render

@@ -33,8 +33,12 @@ std::size_t size_of(const buffer_chain& chain) {
   return bytes;
 }
 
-object_store::object_store(util::scheduler& clock, const feed::follower& feed)
-    : clock_(clock), feed_(feed), age_timer_(clock, util::priority::upkeep), size_timer_(clock) {
+object_store::object_store(util::scheduler& clock, const feed::follower& feed, eviction_handler on_evicted)
+    : clock_(clock),
+      feed_(feed),
+      on_evicted_(std::move(on_evicted)),
+      age_timer_(clock, util::priority::upkeep),
+      size_timer_(clock) {
   age_timer_.every(segment_period_ms, [this] { evict(); });
 }
 
@@ -79,6 +83,7 @@ void object_store::evict() {
   std::vector<std::map<source_key, source>::iterator> by_use;
   for (auto next = sources_.begin(); next != sources_.end();) {
     if (expired(next->first, next->second)) {
+      on_evicted_(next->first, next->second);
       bytes_ -= next->second.bytes;
       next = sources_.erase(next);
     } else {
@@ -92,6 +97,7 @@ void object_store::evict() {
     if (!held.arrived()) {
       continue;
     }
+    on_evicted_((*oldest)->first, held);
     bytes_ -= std::exchange(held.bytes, 0);
     if (in_use(held)) {
       erase_if(held.objects,

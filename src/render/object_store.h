@@ -2,25 +2,31 @@
 // and never what somebody is waiting for.
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 
+#include "render/front_messages.h"
 #include "render/render_scheduler.h"
 
 namespace touchline::render {
 
-/// The caller's name for one held request.
-using waiter = std::uint64_t;
+/// A front's interest in an object. One that has given it up is still sent it, for its later viewers.
+struct claim {
+  front_id front = 0;
+  bool waits = true;
+  std::uint32_t viewers = 0;
+};
 
 struct object {
   buffer_chain body;  // empty until it is ready, and without its source's tail
   deadline due;       // unset until its source has arrived
 
   // Who waits for it.
-  absl::InlinedVector<waiter, 2> waiters;
+  absl::InlinedVector<claim, 2> claims;
   absl::InlinedVector<node_id, 4> peers;
-  std::uint32_t viewers = 0;  // the waiters who are within their quota
+  std::uint32_t viewers = 0;  // of all the claims
   std::uint32_t peer_viewers = 0;
 
   // Where it is coming from. A hedged object comes from both.
@@ -32,16 +38,9 @@ struct object {
 
   std::uint8_t parts_queued = 0;  // of its segment, while that is open
   bool needs_routing = false;
-  bool in_burst = false;  // viewers were waiting for it when its source arrived
-  bool given_up = false;  // this machine's viewers get plain
 
-  [[nodiscard]] bool awaited() const { return !waiters.empty() || !peers.empty(); }
-};
-
-/// Objects are rendered and delivered in their table's order. With this hash that is the same in every
-/// process, so a seed replays a simulation. The table mixes the bits.
-struct unseeded_hash {
-  std::size_t operator()(combination variant) const { return variant.packed(); }
+  [[nodiscard]] bool awaited_here() const { return std::ranges::any_of(claims, &claim::waits); }
+  [[nodiscard]] bool awaited() const { return awaited_here() || !peers.empty(); }
 };
 
 struct source {
@@ -50,12 +49,10 @@ struct source {
   state now = state::expected;
   bool has_no_slate = false;  // which is why it is unavailable
   std::shared_ptr<const prepared_source> prepared;
-  buffer_chain plain;
   boost::unordered_flat_map<combination, object, unseeded_hash> objects;
   std::vector<combination> unrouted;
-  std::map<combination, absl::InlinedVector<waiter, 2>> plain_waiters;  // until it is prepared
-  std::vector<std::function<void(const buffer_chain&)>> plain_readers;  // likewise
-  bool open = false;  // somebody may be waiting for one of its objects
+  std::vector<front_id> fronts;  // that have asked for it
+  bool open = false;             // somebody may be waiting for one of its objects
   millis used_ms = 0;
   std::size_t bytes = 0;
 
@@ -64,7 +61,10 @@ struct source {
 
 class object_store {
  public:
-  object_store(util::scheduler& clock, const feed::follower& feed);
+  /// Hears of each source that goes, or that loses its finished objects.
+  using eviction_handler = std::function<void(const source_key&, const source&)>;
+
+  object_store(util::scheduler& clock, const feed::follower& feed, eviction_handler on_evicted);
 
   /// Makes it if need be. Its address lasts until the loop's next turn, at least.
   source& use(const source_key& key);
@@ -81,6 +81,7 @@ class object_store {
 
   util::scheduler& clock_;
   const feed::follower& feed_;
+  eviction_handler on_evicted_;
   std::map<source_key, source> sources_;
   std::size_t bytes_ = 0;
   util::timer age_timer_;

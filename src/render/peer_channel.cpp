@@ -11,6 +11,7 @@ void write(const source_key& source, wire::source& out) {
   out.set_track(source.track);
   out.set_part(source.part);
   out.set_boxes_only(source.boxes_only);
+  out.set_clean(source.clean);
 }
 
 source_key read(const wire::source& told) {
@@ -18,7 +19,8 @@ source_key read(const wire::source& told) {
           .sequence = told.sequence(),
           .track = static_cast<std::uint16_t>(told.track()),
           .part = static_cast<std::uint16_t>(told.part()),
-          .boxes_only = told.boxes_only()};
+          .boxes_only = told.boxes_only(),
+          .clean = told.clean()};
 }
 
 }  // namespace
@@ -45,7 +47,7 @@ void peer_channel::receive(node_id from, wire::bundle& bundle) {
     }
     cache_.on_batch(from, source, batch);
   }
-  cache_.on_slowdown(from, bundle.slowdown());
+  cache_.on_bundle_end(from, bundle.slowdown());
   if (bundle.idle()) {
     cache_.on_idle(from);
   }

@@ -21,7 +21,7 @@ class peer_channel {
     virtual ~receiver() = default;
     virtual void on_batch(node_id from, const source_key& source, const wire::batch& batch) = 0;
     virtual void on_object(node_id from, const object_key& key, buffer_chain body) = 0;
-    virtual void on_slowdown(node_id from, double slowdown) = 0;
+    virtual void on_bundle_end(node_id from, double slowdown) = 0;
     virtual void on_unavailable(node_id from) = 0;
     virtual void on_idle(node_id from) = 0;
     [[nodiscard]] virtual double slowdown() const = 0;

@@ -9,7 +9,7 @@
 
 namespace touchline::render {
 
-render_cache::render_cache(const render_context& context, delivery_sink& viewers)
+render_cache::render_cache(const render_context& context)
     : clock_(context.clock),
       self_(context.view.self()),
       view_(context.view),
@@ -17,111 +17,30 @@ render_cache::render_cache(const render_context& context, delivery_sink& viewers
       feed_(context.feed),
       compositor_(context.compositor),
       threads_a_core_(context.threads / context.cores),
-      viewers_(viewers),
-      store_(context.clock, context.feed),
-      scheduler_(context.clock, context.run, context.threads, context.cores,
-                 [this](const object_key& key, buffer_chain body) { on_rendered(key, std::move(body)); }),
+      store_(context.clock, context.feed,
+             [this](const source_key& key, const source& from) {
+               for (const front_id front : from.fronts) {
+                 fronts_.tell_evicted(front, key);
+               }
+             }),
+      scheduler_(
+          context.clock, context.run, context.threads, context.cores,
+          [this](const object_key& key, buffer_chain body) { on_rendered(key, std::move(body)); },
+          [this] { on_batch_rendered(); }),
       owners_(context.clock, context.view, context.gossip, context.health, context.threads,
               [this] { return slowdown(); }),
       channel_(context.clock, context.peers, *this),
       hedging_(context.clock),
       route_ahead_timer_(context.clock),
       route_now_timer_(context.clock),
-      review_timer_(context.clock) {}
-
-bool render_cache::get(const object_key& key, waiter who, bool over_quota, millis requested_ms) {
-  source& from = open_source(key.source);
-  const auto [entry, is_new] = from.objects.try_emplace(key.variant);
-  object& wanted = entry->second;
-  if (!over_quota && !spliced(key.source)) {
-    orders_.note(*feed_.find(key.source.match), key);
-  }
-  if (from.prepared && !wanted.body.empty()) {
-    deliver(key, from, {who}, wanted.body);
-    return false;
-  }
-  if (from.arrived() && !wanted.awaited()) {
-    wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms(),
-                             clock_.now_ms() - requested_ms);
-    wanted.given_up = wanted.given_up && wanted.due.kind == urgency::live;
-    if (wanted.upstream && clock_.running_ms() - wanted.requested_ms > health_.timeout_ms()) {
-      wanted.upstream.reset();  // it was ordered, and the order or its answer may be lost
-      wanted.viewers_reported = 0;
-    }
-  }
-  if (wanted.given_up || from.now == source::state::unavailable ||
-      (wanted.due.kind == urgency::old && viewers_.overloaded() &&
-       !(from.prepared && from.prepared->only_joins(key.variant)))) {
-    deliver_plain(key, from, {who});
-    return false;
-  }
-  if (wanted.waiters.empty()) {
-    wanted.requested_ms = clock_.running_ms();
-  }
-  // While the encoder is late, the same viewers ask again and again.
-  if (wanted.waiters.size() == wanted.waiters.capacity()) {
-    const auto gone =
-        std::ranges::remove_if(wanted.waiters, [this](waiter each) { return !viewers_.waiting(each); });
-    wanted.waiters.erase(gone.begin(), gone.end());
-    wanted.viewers = std::min<std::uint32_t>(wanted.viewers, wanted.waiters.size());
-    wanted.waiters.reserve(wanted.waiters.size() * 2);
-  }
-  wanted.waiters.push_back(who);
-  wanted.viewers += over_quota ? 0 : 1;
-  // Once the source has arrived its jobs are queued, and a count matters only if it is the first.
-  if (wanted.body.empty() && (!from.arrived() || wanted.viewers_reported == 0)) {
-    route_later(from, key.variant, wanted);
-  }
-  from.open = true;
-  return is_new;
-}
-
-bool render_cache::get_plain(const object_key& key, waiter who) {
-  source& from = open_source(key.source);
-  deliver_plain(key, from, {who});
-  return from.arrived() && from.now != source::state::preparing;
-}
-
-void render_cache::read_plain(const source_key& key, std::function<void(const buffer_chain&)> done) {
-  source& from = open_source(key);
-  if (from.now == source::state::preparing) {
-    from.plain_readers.push_back(std::move(done));
-  } else {
-    done(plain_of(key, from));
-  }
-}
-
-void render_cache::give_up(const object_key& key) {
-  if (!join(key)) {
-    send_plain_instead(key);
-  }
-}
-
-void render_cache::send_plain_instead(const object_key& key) {
-  object* wanted = store_.find(key);
-  if (wanted == nullptr || !wanted->body.empty()) {
-    return;
-  }
-  leave_burst(*wanted);
-  if (const auto upstream = std::exchange(wanted->upstream, std::nullopt)) {
-    cancel_request(*upstream, key);
-  }
-  // It stands for the live edge. A viewer who is behind, or one who was over quota, may have better luck.
-  wanted->given_up = wanted->due.kind == urgency::live && wanted->viewers > 0;
-  wanted->viewers = wanted->viewers_reported = 0;
-  deliver_plain(key, *store_.find(key.source), std::move(wanted->waiters));
-  wanted->waiters.clear();
-  cancel_if_unwanted(*wanted);
+      review_timer_(context.clock),
+      address_(context.clock, context.inbox, *this) {
+  feed_.watch([this](const feed::match& match) { match_changed(match); });
 }
 
 std::optional<node_id> render_cache::owner_of(match_id match, combination variant) const {
   const feed::match* known = feed_.find(match);
   return known != nullptr ? std::optional(owners_.choose(variant, known->info.choices())) : std::nullopt;
-}
-
-bool render_cache::has_no_slate(const source_key& key) {
-  const source* from = store_.find(key);
-  return from != nullptr && from->has_no_slate;
 }
 
 void render_cache::match_changed(const feed::match& match) {
@@ -167,10 +86,7 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
     cancel_parts({key, variant}, wanted);
     wanted.due = due;
     wanted.requested_ms = clock_.running_ms();
-    if (wanted.body.empty() && !wanted.waiters.empty() && !std::exchange(wanted.in_burst, true)) {
-      ++burst_objects_;
-      ++burst_objects_total_;
-    }
+    burst_objects_total_ += wanted.body.empty() && wanted.awaited_here() ? 1 : 0;
   }
   read_source(
       feed_, match, key, [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); },
@@ -207,17 +123,13 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
     log::error("a segment could not be prepared", {{"segment", key.sequence}, {"cause", failure.what()}});
   }
   from.now = from.prepared ? source::state::prepared : source::state::unavailable;
-  for (auto& [variant, waiters] : std::exchange(from.plain_waiters, {})) {
-    deliver_plain({key, variant}, from, std::move(waiters));
-  }
-  for (const auto& done : std::exchange(from.plain_readers, {})) {
-    done(plain_of(key, from));
+  for (const front_id front : from.fronts) {
+    tell_source(front, key, from);
   }
   std::vector<node_id> disappointed;
   for (auto& [variant, wanted] : from.objects) {
     if (from.prepared && !wanted.body.empty()) {  // the owner had the source before this machine did
-      deliver({key, variant}, from, wanted.waiters, wanted.body);
-      wanted.waiters.clear();
+      tell_object({key, variant}, wanted, wanted.body);
     } else if (from.prepared && wanted.render_here) {
       render_here({key, variant}, from, wanted);
     } else if (!from.prepared) {
@@ -226,11 +138,7 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
       disappointed.insert(disappointed.end(), wanted.peers.begin(), wanted.peers.end());
       wanted.peers.clear();
       wanted.viewers = wanted.viewers_reported = wanted.peer_viewers = 0;
-      leave_burst(wanted);
-      if (!wanted.waiters.empty()) {
-        viewers_.deliver({key, variant}, {wanted.waiters});
-        wanted.waiters.clear();
-      }
+      wanted.claims.clear();
     }
   }
   std::ranges::sort(disappointed);
@@ -284,12 +192,10 @@ void render_cache::route(routing which) {
       route(key, from);
     }
   }
-  for (const object_key& key : std::exchange(to_join_, {})) {
-    join(key);
-  }
   scheduler_.dispatch();
   release_answers();
   channel_.flush();
+  fronts_.flush();
   review_soon();
 }
 
@@ -299,7 +205,7 @@ render_cache::variants_by_owner render_cache::take_unrouted(const source_key& ke
   for (const combination variant : std::exchange(from.unrouted, {})) {
     const auto entry = from.objects.find(variant);
     if (entry == from.objects.end() || !std::exchange(entry->second.needs_routing, false) ||
-        !entry->second.body.empty() || entry->second.waiters.empty()) {
+        !entry->second.body.empty() || !entry->second.awaited_here()) {
       continue;
     }
     const object& wanted = entry->second;
@@ -364,9 +270,9 @@ void render_cache::render_here(const object_key& key, const source& from, object
   wanted.render_here = true;
   if (!from.arrived()) {
     render_parts(key, wanted);
-  } else if (from.prepared && from.prepared->only_joins(key.variant)) {
-    to_join_.push_back(key);
-    route_soon();
+  } else if (from.prepared && wanted.peers.empty() && from.prepared->only_joins(key.variant)) {
+    tell_object(key, wanted, {});
+    cancel_if_unwanted(wanted);
   } else if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
     wanted.job = scheduler_.submit({key, from.prepared, spliced(key.source)}, wanted.due,
                                    wanted.viewers + wanted.peer_viewers);
@@ -382,8 +288,6 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
   if (!body.empty()) {
     hedging_.count_work();
     complete(key, *wanted, std::move(body), true);
-    offer_help();
-    release_answers();
     return;
   }
   for (const node_id peer : wanted->peers) {
@@ -394,14 +298,19 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
   wanted->peer_viewers = 0;
   wanted->render_here = false;
   if (!wanted->upstream) {
-    send_plain_instead(key);
+    give_up(key);
   }
+}
+
+void render_cache::on_batch_rendered() {
+  offer_help();
+  release_answers();
+  fronts_.flush();
 }
 
 void render_cache::complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here) {
   source& from = *store_.find(key.source);
   channel_.send_object(wanted.peers, key, body);
-  leave_burst(wanted);
   if (wanted.job) {
     scheduler_.cancel(*wanted.job);
   }
@@ -410,57 +319,15 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
   }
   // A part that nobody asked for was rendered only so that its segment would be ready sooner.
   const bool worth_keeping = !spliced(key.source) && (key.source.part == 0 || wanted.awaited());
-  auto waiters = std::move(wanted.waiters);
-  if (!from.prepared) {
-    store_.charge(from, size_of(body));
-    wanted = {.body = std::move(body), .waiters = std::move(waiters)};
-    return;
+  if (from.prepared) {
+    tell_object(key, wanted, body);
   }
-  if (worth_keeping) {
+  if (worth_keeping || !from.prepared) {
     store_.charge(from, size_of(body));
-    wanted = {.body = body};
+    wanted = {.body = std::move(body), .claims = std::move(wanted.claims)};
   } else {
     from.objects.erase(key.variant);
   }
-  deliver(key, from, std::move(waiters), std::move(body));
-}
-
-void render_cache::deliver(const object_key& key, const source& from, absl::InlinedVector<waiter, 2> waiters,
-                           buffer_chain body) {
-  if (waiters.empty()) {
-    return;
-  }
-  if (shared_bytes tail = from.prepared->tail()) {
-    body.push_back(std::move(tail));
-  }
-  viewers_.deliver(key, {std::move(waiters), key.variant, std::move(body)});
-}
-
-void render_cache::deliver_plain(const object_key& key, source& from,
-                                 absl::InlinedVector<waiter, 2> waiters) {
-  if (from.now == source::state::preparing || !from.arrived()) {
-    auto& waiting = from.plain_waiters[key.variant];
-    waiting.insert(waiting.end(), waiters.begin(), waiters.end());
-    return;
-  }
-  buffer_chain body = waiters.empty() ? from.plain : plain_of(key.source, from);
-  viewers_.deliver(key, {std::move(waiters), std::nullopt, std::move(body)});
-}
-
-const buffer_chain& render_cache::plain_of(const source_key& key, source& from) {
-  try {
-    if (from.plain.empty() && from.prepared) {
-      from.plain = from.prepared->plain();
-      store_.charge(from, spliced(key) ? 0 : size_of(from.plain));
-    }
-  } catch (const std::exception& failure) {
-    log::error("a plain segment could not be made", {{"cause", failure.what()}});
-  }
-  return from.plain;
-}
-
-void render_cache::leave_burst(object& wanted) {
-  burst_objects_ -= std::exchange(wanted.in_burst, false) ? 1 : 0;
 }
 
 void render_cache::cancel_if_unwanted(object& wanted) {

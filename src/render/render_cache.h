@@ -1,9 +1,10 @@
-// Coalesces the requests of this machine's viewers and of its site peers, and gets each object once: from the
-// peer that owns its variant, or from this machine's scheduler.
+// Coalesces the requests of this machine's viewer loops (object_front.h) and of its site peers, and gets each
+// object once: from the peer that owns its variant, or from this machine's scheduler. It is on the control
+// loop, and knows no viewer.
 //
 // Invariants:
-// - Once a source has arrived, each of its waiters is answered by the object's deadline: with the object,
-//   else with the plain segment.
+// - A front is told of a source before any of its objects, and again when that source is evicted.
+// - The fronts keep their viewers' deadlines, so nothing here makes video late.
 // - A peer's request stays queued here until it is rendered, so requests cannot wait in a circle. It is
 //   answered with the object, a refusal or "unavailable", and with progress reports until then.
 // - What viewers keep asking for is ordered ahead (standing_orders.h), in the bundle that carries the last
@@ -14,6 +15,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "render/creative_store.h"
+#include "render/front_channel.h"
 #include "render/hedge_policy.h"
 #include "render/object_store.h"
 #include "render/owner_table.h"
@@ -22,31 +24,9 @@
 
 namespace touchline::render {
 
-struct delivery {
-  absl::InlinedVector<waiter, 2> waiters;
-  std::optional<combination> variant;  // nothing for the plain segment
-  buffer_chain body;                   // empty if not even the source could be had
-  bool redraws = false;                // as its source_key says
-  bool slate = false;                  // likewise
-  ad_window ads;                       // likewise
-  bool boxes_only = false;             // it is a composite with no video
-};
-
-class delivery_sink {
- public:
-  virtual ~delivery_sink() = default;
-  [[nodiscard]] virtual bool waiting(waiter who) const = 0;
-  /// Must not call the cache before it returns.
-  virtual void deliver(const object_key& key, delivery ready) = 0;
-  /// How long before their deadline composites must be given up, for everyone who waits to be answered in
-  /// time. `slowdown` is that of this machine's compositing.
-  virtual millis plain_lead_ms(double slowdown) = 0;
-  /// While it is, old segments are not rendered.
-  [[nodiscard]] virtual bool overloaded() const = 0;
-};
-
 struct render_context {
   util::scheduler& clock;
+  util::mailbox& inbox;
   rpc::transport& peers;
   cluster::map_view& view;
   cluster::gossip& gossip;
@@ -60,26 +40,16 @@ struct render_context {
 
 class render_cache final : peer_channel::receiver {
  public:
-  render_cache(const render_context& context, delivery_sink& viewers);
+  /// The feed must not be run once this has gone.
+  explicit render_cache(const render_context& context);
 
-  /// True if nobody here had asked for this object, so that the waiter is the cause of work.
-  /// For a waiter who is `over_quota` it is rendered only when there is time to spare.
-  bool get(const object_key& key, waiter who, bool over_quota, millis requested_ms);
-  /// False if the source has not arrived, or is being fetched. It is delivered then.
-  bool get_plain(const object_key& key, waiter who);
-  /// The same for a reader that is no viewer. The source must have arrived. The body is empty if it cannot be
-  /// had, and `done` may run before this returns.
-  void read_plain(const source_key& key, std::function<void(const buffer_chain&)> done);
-  /// Of a slate that has just come empty: its format can have none, so another machine would fail too.
-  [[nodiscard]] bool has_no_slate(const source_key& key);
-  /// Gives this machine's waiters the plain segment now, and cancels the work that only they wanted.
-  void give_up(const object_key& key);
-  void match_changed(const feed::match& match);
+  [[nodiscard]] const util::address<render_cache>& address() const { return address_.address(); }
+  /// These two are for the fronts.
+  void add_front(front_id id, const util::address<object_front>& front) { fronts_.add(id, front); }
+  void apply(const front_wants& wants);
 
-  [[nodiscard]] const creative_store& creatives() const { return creatives_; }
-  /// Objects that viewers were waiting for when their source arrived are still to come.
-  [[nodiscard]] bool in_burst() const { return burst_objects_ > 0; }
-  /// Since the start: how many such objects there have been, and the time spent rendering.
+  /// Since the start: the objects that viewers here were waiting for when their source arrived, and the time
+  /// spent rendering.
   [[nodiscard]] std::uint64_t burst_objects_total() const { return burst_objects_total_; }
   [[nodiscard]] double busy_ms() const { return scheduler_.busy_ms(); }
   /// Nothing for a match that is not known here.
@@ -90,7 +60,17 @@ class render_cache final : peer_channel::receiver {
   enum class routing : std::uint8_t { urgent, all };
   using variants_by_owner = std::map<node_id, std::vector<combination>>;
 
-  // render_cache.cpp: sources, and this machine's viewers.
+  // render_cache_fronts.cpp: what this machine's viewer loops want, and what they are told.
+  void on_wanted(front_id front, const object_key& key, source& from, const front_wants::object& asked);
+  void on_given_up(front_id front, const object_key& key);
+  void tell_source(front_id front, const source_key& key, const source& from);
+  /// With an empty body, the fronts that wait make do with what they have.
+  void tell_object(const object_key& key, object& wanted, const buffer_chain& body);
+  /// It will not come for this machine's viewers, so the work that only they wanted is cancelled.
+  void give_up(const object_key& key);
+
+  // render_cache.cpp: sources, and where their objects come from.
+  void match_changed(const feed::match& match);
   source& open_source(const source_key& key);
   void source_arrived(const source_key& key, source& from, const feed::match& match);
   void load(const source_key& key, const feed::match& match, shared_bytes base);
@@ -106,21 +86,14 @@ class render_cache final : peer_channel::receiver {
   void route_ahead();
   void render_here(const object_key& key, const source& from, object& wanted);
   void on_rendered(const object_key& key, buffer_chain body);
+  void on_batch_rendered();
   void complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here);
-  void deliver(const object_key& key, const source& from, absl::InlinedVector<waiter, 2> waiters,
-               buffer_chain body);
-  void deliver_plain(const object_key& key, source& from, absl::InlinedVector<waiter, 2> waiters);
-  void send_plain_instead(const object_key& key);
-  const buffer_chain& plain_of(const source_key& key, source& from);
-  void leave_burst(object& wanted);
   void cancel_if_unwanted(object& wanted);
 
   // render_cache_parts.cpp: working ahead on a segment that is still open.
   void render_parts(const object_key& whole, object& wanted);
   void part_arrived(const source_key& whole, source& from);
   void cancel_parts(const object_key& whole, object& wanted);
-  /// Renders the object on the spot. False unless its source only joins buffers.
-  bool join(const object_key& key);
   void drop_part(const source_key& key, source& from);
 
   // render_cache_peers.cpp: serving site peers, and watching over what has been asked of them.
@@ -128,7 +101,7 @@ class render_cache final : peer_channel::receiver {
   void on_request(node_id from, const source_key& key, const wire::batch& batch);
   void on_refusal(node_id from, const object_key& key);
   void on_object(node_id from, const object_key& key, buffer_chain body) override;
-  void on_slowdown(node_id from, double slowdown) override;
+  void on_bundle_end(node_id from, double slowdown) override;
   void on_unavailable(node_id from) override;
   void release_answers();
   void cancel_request(node_id peer, const object_key& key);
@@ -156,19 +129,18 @@ class render_cache final : peer_channel::receiver {
   feed::follower& feed_;
   compositor& compositor_;
   double threads_a_core_;
-  delivery_sink& viewers_;
 
+  /// An ejected machine's composites come from its peers, however slow its own threads are.
+  front_channel fronts_{clock_, [this] { return owners_.usable(self_) ? scheduler_.slowdown() : 1; }};
   object_store store_;
-  creative_store creatives_{clock_, feed_};
+  creative_store creatives_{clock_, feed_, std::bind_front(&front_channel::tell_all, &fronts_)};
   render_scheduler scheduler_;
   owner_table owners_;
   peer_channel channel_;
   hedge_policy hedging_;
   standing_orders orders_;
 
-  std::vector<object_key> to_join_;  // once nothing is walking over the objects
-  bool may_offer_help_ = false;      // a source or a request has come since the last offer
-  std::uint32_t burst_objects_ = 0;
+  bool may_offer_help_ = false;  // a source or a request has come since the last offer
   std::uint64_t burst_objects_total_ = 0;
   util::timer route_ahead_timer_;
   util::timer route_now_timer_;
@@ -181,6 +153,7 @@ class render_cache final : peer_channel::receiver {
   prometheus::Counter& stolen_ =
       util::counter("touchline_composites_stolen_total",
                     "Composites requested from a site peer that had finished its own.");
+  util::addressee<render_cache> address_;
 };
 
 }  // namespace touchline::render

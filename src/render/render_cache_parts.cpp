@@ -2,7 +2,6 @@
 // it comes. The compositor keeps what it needs of that, so the last part is all that is left for the burst.
 // Nothing depends on this work: the whole segment's job does whatever part of it is missing.
 #include "render/render_cache.h"
-#include "util/log.h"
 
 namespace touchline::render {
 
@@ -44,30 +43,12 @@ void render_cache::cancel_parts(const object_key& whole, object& wanted) {
   }
 }
 
-bool render_cache::join(const object_key& key) {
-  const source* from = store_.find(key.source);
-  object* wanted = store_.find(key);
-  if (wanted == nullptr || !wanted->body.empty() || !from->prepared ||
-      !from->prepared->only_joins(key.variant)) {
-    return false;
-  }
-  try {
-    complete(key, *wanted, from->prepared->render(key.variant), true);
-  } catch (const std::exception& failure) {
-    log::error("a composite failed, so its viewers get plain", {{"cause", failure.what()}});
-    on_rendered(key, {});
-  }
-  return true;
-}
-
 /// It was requested ahead and will never come. Every machine learns that from the seal, so no peer is told.
 void render_cache::drop_part(const source_key& key, source& from) {
   from.now = source::state::unavailable;
-  for (const auto& [variant, who] : std::exchange(from.plain_waiters, {})) {
-    viewers_.deliver({key, variant}, {{who}});
-  }
-  for (auto& [variant, wanted] : std::exchange(from.objects, {})) {
-    viewers_.deliver({key, variant}, {std::move(wanted.waiters)});
+  from.objects.clear();
+  for (const front_id front : from.fronts) {
+    tell_source(front, key, from);
   }
 }
 

@@ -21,12 +21,6 @@ constexpr double message_cost_ms = 1;
 // A peer may be this many segments ahead of this machine before its requests are turned down.
 constexpr segment_number max_segments_ahead = 8;
 
-/// However many others wait, a composite has this long to be made. Bands have longer, since plain video takes
-/// as long to send.
-millis chance_to_render_ms(bool has_bands) {
-  return has_bands ? on_time_ms : tune::min_render_ms();
-}
-
 }  // namespace
 
 void render_cache::on_batch(node_id from, const source_key& key, const wire::batch& batch) {
@@ -95,7 +89,7 @@ void render_cache::on_refusal(node_id from, const object_key& key) {
   }
   wanted->upstream.reset();
   const source& held = *store_.find(key.source);
-  const bool worth_trying = wanted->viewers > 0 && !viewers_.overloaded();
+  const bool worth_trying = wanted->viewers > 0 && !fronts_.any_overloaded();
   if (wanted->render_here || !held.arrived() || (worth_trying && hedging_.allow())) {
     render_here(key, held, *wanted);
   } else {
@@ -111,8 +105,9 @@ void render_cache::on_object(node_id from, const object_key& key, buffer_chain b
   }
 }
 
-void render_cache::on_slowdown(node_id from, double slowdown) {
+void render_cache::on_bundle_end(node_id from, double slowdown) {
   health_.heard(from);
+  fronts_.flush();
   owners_.report_slowdown(from, slowdown);
 }
 
@@ -163,8 +158,6 @@ void render_cache::review_soon() {
 
 /// Looks at every object that somebody waits for, for as long as there are any.
 void render_cache::review() {
-  const millis plain_by_ms = clock_.now_ms() + viewers_.plain_lead_ms(in_burst() ? scheduler_.slowdown() : 1);
-  std::vector<object_key> overdue;
   std::vector<std::pair<std::uint32_t, object_key>> late;
   boost::unordered_flat_set<node_id> owed;
   bool open = false;
@@ -172,27 +165,23 @@ void render_cache::review() {
     if (!from.arrived() || !std::exchange(from.open, false)) {
       continue;
     }
-    const millis chance_ms = chance_to_render_ms(spliced(key));
     for (auto& [variant, wanted] : from.objects) {
       from.open = from.open || wanted.awaited();
       owed.insert(wanted.peers.begin(), wanted.peers.end());
-      if (wanted.waiters.empty()) {
+      if (!wanted.awaited_here()) {
         continue;
       }
-      const bool patient = clock_.running_ms() - wanted.requested_ms < chance_ms;
-      if ((patient ? clock_.now_ms() : plain_by_ms) >= wanted.due.at_ms) {
-        overdue.push_back({key, variant});
-      } else if (renderer_is_down(wanted)) {
+      if (renderer_is_down(wanted)) {
         fail_over({key, variant}, from, wanted);
       } else if (wanted.upstream && !wanted.render_here && wanted.viewers > 0 &&
                  clock_.running_ms() - wanted.requested_ms > health_.timeout_ms()) {
         late.push_back({wanted.viewers, {key, variant}});
       }
     }
+    if (from.open) {  // they learn how slow its compositing is, even if none of that finishes
+      std::ranges::for_each(from.fronts, [this](front_id front) { fronts_.news_for(front); });
+    }
     open = open || from.open;
-  }
-  for (const object_key& key : overdue) {
-    give_up(key);
   }
   hedge(std::move(late));
   release_answers();
@@ -236,7 +225,7 @@ void render_cache::fail_over(const object_key& key, source& from, object& wanted
 
 /// On shared cores the time would be taken from the peers that it was meant to help.
 bool render_cache::has_time_to_spare() const {
-  return scheduler_.idle() && slowdown() < max_slowdown_to_hedge && !viewers_.overloaded();
+  return scheduler_.idle() && slowdown() < max_slowdown_to_hedge && !fronts_.any_overloaded();
 }
 
 /// Owners render the most watched first, so this machine starts from the other end.

@@ -31,12 +31,13 @@ struct render_scheduler::batch {
 };
 
 render_scheduler::render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads, double cores,
-                                   result_handler on_result)
+                                   result_handler on_result, std::function<void()> on_batch)
     : clock_(clock),
       run_(std::move(run)),
       threads_(threads),
       has_spare_core_(cores > threads),
       on_result_(std::move(on_result)),
+      on_batch_(std::move(on_batch)),
       start_timer_(clock, util::priority::compositing) {}
 
 render_scheduler::rank render_scheduler::submit(job work, deadline due, std::uint32_t viewers) {
@@ -212,6 +213,7 @@ void render_scheduler::finish(const std::shared_ptr<batch>& done, double cpu_ms)
     refusals_.erase({key.source.match, key.variant});
     on_result_(key, std::move(done->results[index]));
   }
+  on_batch_();
   start_timer_.once(0, [this] { start_batches(); });
 }
 

@@ -39,9 +39,11 @@ class render_scheduler {
   /// The chain is empty for a job that was refused or that failed.
   using result_handler = std::function<void(const object_key&, buffer_chain)>;
 
-  /// `cores` is what the threads and the loop have between them.
-  render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads, double cores,
-                   result_handler on_result);
+  /// `cores` is what the threads and the loop have between them. `on_batch` follows the last result of each
+  /// batch.
+  render_scheduler(
+      util::scheduler& clock, executor run, std::uint32_t threads, double cores, result_handler on_result,
+      std::function<void()> on_batch = [] {});
 
   /// Nothing starts, and nothing is refused, before dispatch().
   rank submit(job work, deadline due, std::uint32_t viewers);
@@ -98,6 +100,7 @@ class render_scheduler {
   bool has_spare_core_;
   bool one_at_a_time_ = false;  // for this burst, going by the last
   result_handler on_result_;
+  std::function<void()> on_batch_;
   absl::btree_map<rank, job> queue_;
   std::uint64_t serial_ = 0;
   std::vector<std::shared_ptr<batch>> running_;

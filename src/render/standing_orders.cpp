@@ -13,15 +13,15 @@ constexpr auto max_segments_behind =
 
 }  // namespace
 
-void standing_orders::note(const feed::match& match, const object_key& key) {
+void standing_orders::note(const feed::match& match, const object_key& key, std::uint32_t viewers) {
   if (key.source.part != 0 || key.source.sequence + max_segments_behind < match.next()) {
     return;
   }
   object_key every_segment = key;
   every_segment.source.sequence = 0;
-  ++matches_.try_emplace(key.source.match, match_orders{.ordered = match.next()})
-        .first->second.wanted[every_segment]
-        .recent;
+  matches_.try_emplace(key.source.match, match_orders{.ordered = match.next()})
+      .first->second.wanted[every_segment]
+      .recent += viewers;
 }
 
 void standing_orders::renew(const feed::match& match, visitor order) {

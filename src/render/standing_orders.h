@@ -17,8 +17,8 @@ class standing_orders {
  public:
   using visitor = absl::FunctionRef<void(const object_key& key, std::uint32_t viewers)>;
 
-  /// A viewer has asked for it. Only whole segments near the live edge count.
-  void note(const feed::match& match, const object_key& key);
+  /// So many more viewers have asked for it. Only whole segments near the live edge count.
+  void note(const feed::match& match, const object_key& key, std::uint32_t viewers);
   /// Once for each segment, it visits what is wanted of the next, and forgets what nobody asks for any more.
   void renew(const feed::match& match, visitor order);
   void forget_ended(const feed::follower& feed);

@@ -11,6 +11,7 @@ class untouched_source final : public prepared_source {
 
   [[nodiscard]] buffer_chain render(combination /*variant*/) const override { return {base_}; }
   [[nodiscard]] buffer_chain plain() const override { return {base_}; }
+  [[nodiscard]] bool only_joins(combination /*variant*/) const override { return true; }
 
  private:
   shared_bytes base_;

@@ -30,7 +30,7 @@ class lifted_blackout : public ::testing::Test {
     for (simulated_edge& edge : cluster.edges) {
       feed::match& match = edge.feed.match(simulated_cluster::match);
       match.info.mutable_choices()->mutable_rights()->set_allow(everyone);
-      edge.core.segments().match_changed(match);
+      edge.feed.changed(simulated_cluster::match);
     }
   }
 

@@ -31,7 +31,7 @@ struct streaming : ::testing::Test {
       held.sealed.add_parts();
     }
     match.seals.push_back(std::make_shared<feed::held_seal>(held));
-    edge.core.segments().match_changed(match);
+    edge.feed.changed(1);
     net.world.run_for(50);
   }
   void add_part() {

@@ -33,7 +33,8 @@ struct separate_sound : ::testing::Test {
 
   simulated_connection::answer fetch(const session_claims& session, track_id track, segment_number number) {
     connection.last.reset();
-    edge.core.segments().get({{}, connection.open(edge), session, edge.feed.match(1), track}, number);
+    edge.core.segments().get(
+        {{}, connection.open(edge, net.world.now_ms()), session, edge.feed.match(1), track}, number);
     net.world.run_until([this] { return connection.last.has_value(); }, 3000);
     EXPECT_EQ(connection.last.value().status, 200);
     return connection.last.value();

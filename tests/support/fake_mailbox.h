@@ -20,18 +20,22 @@ class fake_mailbox final : public util::mailbox {
 
   void post(task work) override {
     waiting_->push_back(std::move(work));
+    const auto run_first = [waiting = std::weak_ptr(waiting_)] {
+      if (const auto tasks = waiting.lock()) {
+        task first = std::move(tasks->front());
+        tasks->pop_front();
+        first();
+      }
+    };
+    if (max_delay_ms_ == 0 &&
+        loop_.runs_here()) {  // as in the real loop, it precedes the other classes' work
+      loop_.after(0, run_first);
+      return;
+    }
     // A sender that has spent processor time is ahead of the world's clock.
     const millis sent_ms = world_.running_now_ms();
     due_ms_ = std::max(due_ms_, sent_ms + (max_delay_ms_ > 0 ? world_.between(0, max_delay_ms_) : 0));
-    world_.at(due_ms_, [&loop = loop_, waiting = std::weak_ptr(waiting_)] {
-      loop.after(0, [waiting] {
-        if (const auto tasks = waiting.lock()) {
-          task first = std::move(tasks->front());
-          tasks->pop_front();
-          first();
-        }
-      });
-    });
+    world_.at(due_ms_, [&loop = loop_, run_first] { loop.after(0, run_first); });
   }
 
  private:

@@ -71,6 +71,11 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     match(id).info.set_segment_count(match(id).next());
     changed(id);
   }
+  void changed(match_id id) {
+    for (const auto& watcher : watchers_) {
+      watcher(match(id));
+    }
+  }
   void set_state(bool current, bool cut_off) {
     current_ = current;
     cut_off_ = cut_off;
@@ -115,12 +120,6 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
   void watch_feed(std::function<void()> on_change) override { feed_watchers_.push_back(on_change); }
 
  private:
-  void changed(match_id id) {
-    for (const auto& watcher : watchers_) {
-      watcher(match(id));
-    }
-  }
-
   util::scheduler& clock_;
   std::map<match_id, feed::match> matches_;
   bool current_ = true;

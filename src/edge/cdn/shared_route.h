@@ -8,13 +8,13 @@
 #include "edge/cdn/cdn_urls.h"
 #include "edge/delivery/spare_queue.h"
 #include "edge/edge_context.h"
-#include "render/render_cache.h"
+#include "render/object_front.h"
 
 namespace touchline::edge {
 
 class shared_route {
  public:
-  shared_route(const edge_context& edge, render::render_cache& cache, spare_queue& spare,
+  shared_route(const edge_context& edge, render::object_front& cache, spare_queue& spare,
                const cluster::keys& secrets)
       : edge_(edge), cache_(cache), spare_(spare), secrets_(secrets) {}
 
@@ -29,7 +29,7 @@ class shared_route {
   void send(const http::response_handle& reply, std::string_view type, http::buffer_chain body);
 
   const edge_context& edge_;
-  render::render_cache& cache_;
+  render::object_front& cache_;
   spare_queue& spare_;
   const cluster::keys& secrets_;
   prometheus::Counter& pulls_ =

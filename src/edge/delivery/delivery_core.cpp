@@ -9,6 +9,7 @@ delivery_core::delivery_core(const delivery_context& context)
       outage_(context.outage),
       takes_viewers_(context.control.context().takes_viewers),
       painter_(context.control.context().painter),
+      cache_(context.control.cache()),
       health_(context.clock, context.inbox, context.view, context.control.health()),
       urls_(context.view, context.signer, context.shared_urls),
       viewers_(context.clock, context.sessions),
@@ -25,11 +26,7 @@ delivery_core::delivery_core(const delivery_context& context)
       edge_{context.clock, context.view,     context.feed, context.outage, feed_waiters_,
             health_,       context.sessions, context.time, *placement_,    context.signer,
             urls_,         viewers_,         renditions_,  screens_,       cdn_},
-      segments_(edge_,
-                {context.clock, context.control.context().peers, context.view,
-                 context.control.context().gossip, context.control.health().peers(), context.feed,
-                 context.control.context().compositor, context.control.context().run,
-                 context.control.context().threads, context.control.context().placement.cores},
+      segments_(edge_, {context.clock, context.inbox, context.feed, cache_.address(), context.loop.index},
                 context.link, load_, stats_) {
   load_.keep_time_for_reconnecting(context.control.context().placement.capacity == 0);
   health_.answer_with([this] { return loop_health{viewers_.count() > 0, load_.short_of_processor()}; });
@@ -67,11 +64,10 @@ placement::painter_state delivery_core::painter() const {
 }
 
 placement::pressure delivery_core::take_window() {
-  const render::render_cache& cache = segments_.cache();
   placement::pressure window =
-      load_.end_period(cache.busy_ms() - std::exchange(busy_before_ms_, cache.busy_ms()));
+      load_.end_period(cache_.busy_ms() - std::exchange(busy_before_ms_, cache_.busy_ms()));
   window.combinations = static_cast<std::uint32_t>(
-      cache.burst_objects_total() - std::exchange(objects_before_, cache.burst_objects_total()));
+      cache_.burst_objects_total() - std::exchange(objects_before_, cache_.burst_objects_total()));
   return window;
 }
 

@@ -77,7 +77,7 @@ class delivery_core final : placement::viewer_host {
   [[nodiscard]] bool accepts_promptly() const override { return load_.accepts_promptly(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {
-    return segments_.cache().owner_of(match, choice);
+    return cache_.owner_of(match, choice);
   }
   void for_each_slot(const std::function<bool(const placement::viewer_slot&)>& visit) const override {
     viewers_.for_each(visit);
@@ -93,6 +93,7 @@ class delivery_core final : placement::viewer_host {
   const feed::outage_monitor& outage_;
   std::function<bool()> takes_viewers_;
   const render::painter_check* painter_;
+  const render::render_cache& cache_;  // for placement, which has yet to move to the control loop
   health_mirror health_;
   session_urls urls_;
   viewer_table viewers_;

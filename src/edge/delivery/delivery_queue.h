@@ -11,7 +11,7 @@
 #include <span>
 
 #include "edge/load/load_controller.h"
-#include "render/render_cache.h"
+#include "render/object_front.h"
 #include "util/wait_list.h"
 
 namespace touchline::edge {

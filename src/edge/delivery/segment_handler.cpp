@@ -13,7 +13,7 @@ constexpr millis waiting_sweep_ms = 1000;
 
 }  // namespace
 
-segment_handler::segment_handler(const edge_context& edge, const render::render_context& rendering,
+segment_handler::segment_handler(const edge_context& edge, const render::front_context& rendering,
                                  viewer_link& link, load_controller& load, delivery_stats& stats)
     : edge_(edge),
       load_(load),

@@ -24,7 +24,7 @@ namespace touchline::edge {
 
 class segment_handler final : render::delivery_sink, delivery_queue::writer, segment_stream::owner {
  public:
-  segment_handler(const edge_context& edge, const render::render_context& rendering, viewer_link& link,
+  segment_handler(const edge_context& edge, const render::front_context& rendering, viewer_link& link,
                   load_controller& load, delivery_stats& stats);
 
   void get(const session_request& request, std::uint64_t number);
@@ -41,8 +41,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   [[nodiscard]] bool shows_ads(const session_claims& session, const feed::match& match,
                                segment_number number) const;
 
-  [[nodiscard]] const render::render_cache& cache() const { return cache_; }
-  render::render_cache& cache() { return cache_; }
+  [[nodiscard]] const render::object_front& cache() const { return cache_; }
+  render::object_front& cache() { return cache_; }
   spare_queue& spare() { return spare_; }
   ad_decisions& decisions() { return decisions_; }
 
@@ -86,6 +86,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
 
   // segment_handler_writes.cpp: from the cache, through the delivery queue, to the viewer.
   [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
+  [[nodiscard]] bool plain_only() const override { return load_.plain_only(); }
   [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
   void deliver(const render::object_key& key, render::delivery ready) override;
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
@@ -160,7 +161,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   early_requests early_;
   std::size_t beside_burst_ = 0;  // of the held requests
   lifted_rules lifted_rules_;
-  render::render_cache cache_;
+  render::object_front cache_;
   ad_decisions decisions_{edge_};
   segment_sender sender_;
   delivery_queue queue_;

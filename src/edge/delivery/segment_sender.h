@@ -10,7 +10,7 @@
 #include "edge/delivery/response_builder.h"
 #include "edge/delivery/segment_request.h"
 #include "edge/load/load_controller.h"
-#include "render/render_cache.h"
+#include "render/object_front.h"
 
 namespace touchline::edge {
 

@@ -6,13 +6,13 @@
 
 #include "edge/delivery/spare_queue.h"
 #include "edge/edge_context.h"
-#include "render/render_cache.h"
+#include "render/object_front.h"
 
 namespace touchline::edge {
 
 class key_frame_handler {
  public:
-  key_frame_handler(const edge_context& edge, render::render_cache& cache, spare_queue& spare)
+  key_frame_handler(const edge_context& edge, render::object_front& cache, spare_queue& spare)
       : edge_(edge), cache_(cache), spare_(spare) {}
 
   void get(const session_request& request, std::uint64_t number);
@@ -23,7 +23,7 @@ class key_frame_handler {
   shared_bytes cut(const render::source_key& key, const render::buffer_chain& segment);
 
   edge_context edge_;
-  render::render_cache& cache_;
+  render::object_front& cache_;
   spare_queue& spare_;
   std::deque<std::pair<render::source_key, shared_bytes>> recent_;  // oldest first
 };
