@@ -41,6 +41,8 @@
  * @property {number} [period_seq]
  * @property {number} [clock_s]
  * @property {number} [added_minutes]
+ * @property {'cards' | 'clean'} [picture] What this segment shows, in a match that offers a choice.
+ * @property {{title?: string, text?: string, team?: 'home' | 'away', players?: {id: string, name?: string}[]}} [lower_third]
  * @property {string} [var_text] A VAR check is running.
  * @property {Partial<Record<'font' | 'panel' | 'label' | 'text' | 'accent', string>>} [theme]
  * @property {{home: number, away: number}} [shootout]

@@ -35,7 +35,7 @@ import { SEGMENT_MS, Timeouts } from "./timeouts.js";
  * @typedef {import('./routes.js').Answer} Answer
  * @typedef {import('./routes.js').Download} Download
  * @typedef {{body: Answer['body'], track: number, beganAt: number, endedAt: number}} Held
- * @typedef {{language: string, stats: string, sponsor: string | null}} Choices
+ * @typedef {{language: string, stats: string, sponsor: string | null, picture?: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
  * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences,
  *   standby_after_ms?: number, cdn?: true, replay?: true}} Joined

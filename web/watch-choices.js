@@ -1,4 +1,4 @@
-// The pickers for a viewer's language, stats layer and sponsor.
+// The pickers for a viewer's language, stats layer, sponsor and picture.
 
 import { byId, update } from "./watch-dom.js";
 import { languageName } from "./watch-locale.js";
@@ -8,7 +8,9 @@ import { languageName } from "./watch-locale.js";
  * @typedef {import('./watch-match.js').Match} Match
  */
 
-const KEYS = /** @type {const} */ (["language", "stats", "sponsor"]);
+const KEYS = /** @type {const} */ (["language", "stats", "sponsor", "picture"]);
+/** @type {Record<string, string | undefined>} */
+const PICTURE_NAMES = { cards: "Always", moments: "For key moments", clean: "Never" };
 /** @type {Record<string, string | undefined>} */
 const LAYER_NAMES = {
   none: "No stats",
@@ -17,8 +19,10 @@ const LAYER_NAMES = {
   "figure:xg": "Expected goals",
 };
 
-/** @param {string} id */
-const picker = (id) => /** @type {HTMLSelectElement} */ (byId(id));
+/** @param {string} key */
+const idOf = (key) => (key === "picture" ? "graphics" : key); // the video's frame has that id
+/** @param {string} key */
+const picker = (key) => /** @type {HTMLSelectElement} */ (byId(idOf(key)));
 /** @param {string} text */
 const capitalised = (text) => text.replace(/^./u, (first) => first.toUpperCase());
 
@@ -38,6 +42,7 @@ export const chosen = () => ({
   language: picker("language").value,
   stats: picker("stats").value,
   sponsor: picker("sponsor").value || null,
+  ...(picker("picture").value && { picture: picker("picture").value }),
 });
 
 /**
@@ -74,9 +79,11 @@ export function fillPickers(match, choices) {
     sponsor: match.sponsors.map(
       (id) => new Option(match.sponsorDetails[id]?.text ?? capitalised(id || "no sponsor"), id),
     ),
+    picture: (match.pictures ?? []).map((name) => new Option(PICTURE_NAMES[name], name)),
   };
+  byId("picture-choice").hidden = options.picture.length < 2;
   for (const key of KEYS) {
-    update(key, options[key]);
+    update(idOf(key), options[key]);
     picker(key).selectedIndex = Math.max(
       options[key].findIndex(({ value }) => value === choices[key]),
       0,

@@ -10,6 +10,7 @@ import { notify } from "./watch-dom.js";
  * @property {Record<string, import('./metadata.js').SponsorDetails>} sponsorDetails
  * @property {string[]} sponsors Those that the member may choose. The empty name stands for none.
  * @property {import('./metadata.js').Teams} [teams]
+ * @property {string[]} [pictures] Those that the member may choose, with the default first.
  * @property {number} [rewind_s]
  * @property {Record<string, string | {name: string}>} [players] Names, by id.
  *
@@ -74,8 +75,10 @@ export async function readMatch(link, edge = "") {
   const { sponsors, allowed = Object.keys(sponsors), none_allowed } = jsonOf(details);
   const allWithdrawn = Object.keys(sponsors).length === 0 && jsonOf(catalogue).sponsors?.length > 0;
   const offersPlayers = jsonOf(catalogue).stats?.some((/** @type {string} */ id) => id.startsWith("player:"));
+  const { pictures = [], ad_free_pictures = [] } = jsonOf(catalogue);
   return {
     ...jsonOf(catalogue),
+    pictures: none_allowed ? [...pictures, ...ad_free_pictures] : pictures,
     ...(offersPlayers && { players: jsonOf(await read(link, "/players", edge)) }),
     sponsors: none_allowed && !allWithdrawn ? [""] : allowed,
     sponsorDetails: sponsors,

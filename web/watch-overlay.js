@@ -133,6 +133,15 @@ function drawEvent(event, overlay, tag) {
   return element(tag, classes, mark, element("b", "", isolated(event.text)), element("span", "", ...players));
 }
 
+/** @param {Overlay} overlay */
+function drawLowerThird({ lower_third: shown, teams }) {
+  if (!shown) return [];
+  const title = (shown.team ? teams?.[shown.team]?.name : shown.title) ?? "";
+  const words = shown.text ?? (shown.players ?? []).map(({ name, id }) => playerLabel(name, id)).join(" · ");
+  const parts = [element("b", "", isolated(title)), element("span", "", isolated(words))];
+  return [element("div", "banner", element("div", `event ${shown.team ?? ""}`, ...parts))];
+}
+
 /** @param {Standing} standing */
 export function showScore(standing, edge = "") {
   const { font, panel, text, accent } = standing.theme ?? {};
@@ -170,13 +179,14 @@ export class OverlayView {
       Object.assign(byId(id), { lang: language, dir: directionOf(language) });
     // Screen readers still need what the picture already shows.
     byId("overlay").classList.toggle("in-picture", overlay.compositor === "pixels");
+    byId("overlay").classList.toggle("clean", overlay.picture === "clean");
     const banners = this.#bannerEvents(overlay, events);
     showScore(overlay, this.edge);
     update("sponsor-slot", drawSponsor(overlay, this.edge));
-    update(
-      "banner-slot",
-      banners.map((event) => element("div", "banner", drawEvent(event, overlay, "div"))),
-    );
+    update("banner-slot", [
+      ...banners.map((event) => element("div", "banner", drawEvent(event, overlay, "div"))),
+      ...drawLowerThird(overlay),
+    ]);
     update("layer-slot", drawLayer(overlay, format));
     const ofShootout = events.filter(
       ({ seq }) => overlay.period === "shootout" && seq > (overlay.period_seq ?? 0),

@@ -142,8 +142,8 @@ class Viewing {
 
     byId("choices").removeAttribute("disabled");
     byId("choices").addEventListener("change", ({ target }) => {
-      const { id, value } = /** @type {HTMLSelectElement} */ (target);
-      this.#choices = { ...this.#choices, [id]: value };
+      const { id, name, value } = /** @type {HTMLSelectElement} */ (target);
+      this.#choices = { ...this.#choices, [name || id]: value };
       this.#sendChoices();
     });
     for (const id of ["stats", "sponsor"]) byId(id).addEventListener("focus", () => this.#refreshMatch());
@@ -209,6 +209,10 @@ class Viewing {
     showTeams(overlay);
     byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
     if (viewer.preferences) this.#follow(viewer.preferences);
+    if (overlay.picture && !overlay.plain && !overlay.sponsor) {
+      this.#showChoices(); // a picture with no sponsor says nothing of who is still on offer
+      return;
+    }
     const changed = overlay.plain
       ? !wasPlain
       : wasPlain || this.#sponsored?.overlay.sponsor !== overlay.sponsor;
@@ -228,8 +232,8 @@ class Viewing {
   }
 
   /** @param {import('./session.js').Preferences} preferences */
-  #adopt({ language, stats, sponsor }) {
-    this.#choices = { language, stats, sponsor };
+  #adopt({ language, stats, sponsor, picture }) {
+    this.#choices = { language, stats, sponsor, ...(picture && { picture }) };
   }
 
   /** Its sponsors take turns, while the viewer's choice stays the same. */

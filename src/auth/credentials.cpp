@@ -50,6 +50,21 @@ struct token_fields {
   big_uint48_t first_choice = 0;
 };
 
+/// A first choice has no mark. Its picture takes two bits that no language's index reaches, which are 0 in
+/// the tokens of releases before 0.8.0.
+constexpr int picture_shift = 46;
+
+std::uint64_t choice_field(combination choice) {
+  const auto picture = static_cast<std::uint64_t>(std::exchange(choice.picture, {}));
+  return picture << picture_shift | choice.packed();
+}
+
+combination choice_in_field(std::uint64_t field) {
+  combination choice = combination::unpack(field % (std::uint64_t{1} << picture_shift));
+  choice.picture = static_cast<picture_choice>(field >> picture_shift);
+  return choice;
+}
+
 struct member_fields {
   big_uint32_t first_receipt = 0;
   big_uint64_t member = 0;
@@ -162,7 +177,7 @@ std::string credentials::token_for(const session_claims& session) const {
                                         session.claimed.empty() ? token_format : format_with_claimed});
   std::string bytes(bytes_of(token_fields{format, session_fields(session.session), session.match,
                                           static_cast<std::uint16_t>(session.nearest_site),
-                                          session.first_choice.packed()}));
+                                          choice_field(session.first_choice)}));
   bytes += bytes_of(member_fields{session.first_receipt, session.member});
   if (format >= format_with_country) {
     bytes += bytes_of(where);
@@ -201,7 +216,7 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
   session_claims claims{.session = {fields.session.shard, fields.session.join_epoch, fields.session.random},
                         .match = fields.match,
                         .nearest_site = fields.nearest_site,
-                        .first_choice = combination::unpack(fields.first_choice),
+                        .first_choice = choice_in_field(fields.first_choice),
                         .first_receipt = of_member.first_receipt,
                         .member = of_member.member};
   if (fields.format >= format_with_country) {

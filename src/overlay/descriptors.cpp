@@ -5,10 +5,14 @@
 #include <fmt/ranges.h>
 
 #include <map>
+#include <ranges>
 
+#include "overlay/input/labels.h"
 #include "overlay/input/looks.h"
+#include "overlay/input/picture_choices.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
+#include "overlay/match/lower_thirds.h"
 #include "overlay/match/match_clock.h"
 #include "overlay/match/players.h"
 #include "util/json.h"
@@ -119,6 +123,19 @@ std::string standing_members(const model::match_info& match, const model::seal& 
   return members + shootout_members(state);
 }
 
+std::string lower_third_object(const match_state& state, const model::looks& looks,
+                               const lower_third& shown) {
+  if (shown.players().empty()) {
+    return util::dump(texts_json({{"title", shown.title()}, {"text", shown.text()}}));
+  }
+  std::vector<std::string> players;
+  for (const std::string& id : shown.players() | std::views::take(players_a_page)) {
+    players.push_back(
+        fmt::format(R"({{"id":{}{}}})", util::dump(id), name_members(state, looks, "", id, shown.team())));
+  }
+  return fmt::format(R"({{"team":"{}","players":[{}]}})", side_name(shown.team()), fmt::join(players, ","));
+}
+
 /// Writes the members that hold phrases, in any number of languages.
 class phrased_members {
  public:
@@ -138,6 +155,9 @@ class phrased_members {
     }
     if (!state_.banners().empty()) {
       text += R"(,"banner":)" + object(state_.banners(0), book);
+    }
+    if (!state_.lower_thirds().empty()) {
+      text += R"(,"lower_third":)" + lower_third_object(state_, looks_, state_.lower_thirds(0));
     }
     if (!state_.var().empty()) {
       text += R"(,"var_text":)" + book.at("var_check");
@@ -188,6 +208,7 @@ std::vector<std::string> sponsor_members(const model::match_info& match, const m
 descriptors::descriptors(const model::match_info& match, const model::seal& sealed)
     : head_(fmt::format(R"({{"match":{},"segment":{},"time":{}{})", util::dump(match.name()), sealed.number(),
                         sealed.time_ms(), match.choices().pixels() ? R"(,"compositor":"pixels")" : "")),
+      names_picture_(has_pictures(match.choices())),
       sponsors_(sponsor_members(match, sealed)) {
   const model::catalogue& choices = match.choices();
   match_state state;
@@ -216,7 +237,8 @@ std::string descriptors::of(combination choice) const {
   const wording& words = wordings_.at(choice.language);
   const std::string& stats = stats_.at(choice.stats);
   std::string descriptor = absl::StrCat(
-      head_, R"(,"plain":false,"language":)", words.language, R"(,"stats":)", util::dump(stats), ",",
+      head_, picture_member(choice.picture), R"(,"plain":false,"language":)", words.language, R"(,"stats":)",
+      util::dump(stats), ",",
       choice.sponsor == no_sponsor ? absl::string_view(R"("sponsor":null)") : sponsors_.at(choice.sponsor),
       ",", words.members, R"(,"layer":)", layers_[choice.stats]);
   if (const std::string title = layer_title(*words.book, stats); !title.empty()) {
@@ -230,8 +252,12 @@ std::string descriptors::of(combination choice) const {
   return descriptor;
 }
 
-std::string descriptors::plain() const {
-  return absl::StrCat(head_, R"(,"plain":true,)", plain_members_, "}");
+std::string descriptors::picture_member(picture_choice picture) const {
+  return names_picture_ ? fmt::format(R"(,"picture":"{}")", name_of(picture)) : "";
+}
+
+std::string descriptors::plain(picture_choice picture) const {
+  return absl::StrCat(head_, picture_member(picture), R"(,"plain":true,)", plain_members_, "}");
 }
 
 std::string plain_standing(const model::match_info& match, const model::seal& sealed) {

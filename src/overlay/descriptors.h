@@ -19,17 +19,21 @@ class descriptors {
   /// `choice` must be in the catalogue, or have a sponsor that the seal has a record of.
   [[nodiscard]] std::string of(combination choice) const;
   /// Its events' text is in English.
-  [[nodiscard]] std::string plain() const;
+  [[nodiscard]] std::string plain(picture_choice picture = picture_choice::cards) const;
   [[nodiscard]] const phrasebook& book(std::size_t language) const { return *wordings_.at(language).book; }
 
  private:
+  /// Empty in a match with no choice of picture.
+  [[nodiscard]] std::string picture_member(picture_choice picture) const;
+
   struct wording {
     std::string language;  // as JSON
     std::shared_ptr<const phrasebook> book;
     std::string members;  // all that depends on neither the layer nor the sponsor
   };
 
-  std::string head_;               // match, segment and time
+  std::string head_;  // match, segment and time
+  bool names_picture_;
   std::vector<wording> wordings_;  // by language
   std::string plain_members_;
   std::string tracking_;  // its status; empty while it is live

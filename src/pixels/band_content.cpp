@@ -104,11 +104,26 @@ notice teams_notice(const json& descriptor, std::string label, bool accented) {
   return {std::move(label), home.empty() || away.empty() ? item_list() : names, accented, false};
 }
 
+notice lower_third_notice(const json& descriptor, const json& shown) {
+  if (!shown.contains("players")) {
+    return {shown.value("title", ""), {space(), wrapped(shown.at("text"), word_size, false), space()}};
+  }
+  item_list names{space()};
+  for (const json& player : shown.at("players")) {
+    names.insert(names.end(),
+                 {team_dot(descriptor, shown.at("team")), player_name(player, "id", label_size), space()});
+  }
+  return {team_member(descriptor, shown.at("team"), "name"), std::move(names)};
+}
+
 std::optional<notice> notice_of(const json& descriptor) {
   const bool has_layer = descriptor.at("stats") != "none";
   if (const auto banner = descriptor.find("banner"); banner != descriptor.end()) {
     return banner->at("type") == "retract" ? teams_notice(descriptor, banner->at("text"), true)
                                            : event_notice(descriptor, *banner, true);
+  }
+  if (descriptor.contains("lower_third")) {
+    return lower_third_notice(descriptor, descriptor.at("lower_third"));
   }
   if (descriptor.contains("var_text")) {
     return notice{"VAR", {space(), wrapped(descriptor.at("var_text"), word_size, false), space()}, true};

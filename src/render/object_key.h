@@ -19,7 +19,7 @@ struct source_key {
   bool encrypts_bands = false;  // of a protected match, for a player that takes every slice for encrypted
   ad_window ads;                // that take the place of its picture and sound
   bool boxes_only = false;      // its composites lack the video, which their viewers get from the CDN
-  bool clean = false;           // it is the rendition's clean base, where the seal has one
+  bool clean = false;           // it is made from the rendition's clean base
 
   auto operator<=>(const source_key&) const = default;
 };

@@ -5,6 +5,7 @@
 #include "model/tunables.h"
 #include "overlay/descriptors.h"
 #include "pixels/band_content.h"
+#include "render/clean_source.h"
 #include "render/source_encryption.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -117,6 +118,9 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
                                                                  const model::match_info& match,
                                                                  const model::seal& sealed,
                                                                  shared_bytes base) {
+  if (key.clean) {
+    return std::make_shared<clean_source>(match, sealed, std::move(base), key.part);
+  }
   const shared_bytes init = bytes_of(sealed.init_hash());
   if (!init) {
     throw std::runtime_error("its initialisation segment could not be fetched");

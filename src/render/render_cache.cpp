@@ -89,7 +89,8 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
     burst_objects_total_ += wanted.body.empty() && wanted.awaited_here() ? 1 : 0;
   }
   read_source(
-      feed_, match, key, [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); },
+      clock_, feed_, match, key,
+      [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); },
       creatives_.media_of(key));
 }
 

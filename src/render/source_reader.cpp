@@ -7,8 +7,10 @@
 #include "media/segment_template.h"
 #include "media/slate.h"
 #include "media/unsupported.h"
+#include "model/further_bases.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
+#include "render/base_choice.h"
 #include "render/source_encryption.h"
 #include "util/log.h"
 
@@ -95,10 +97,16 @@ const shared_bytes& no_slate() {
   return none;
 }
 
-void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done,
-                 creative_store::media_list creatives) {
+void read_source(util::scheduler& clock, feed::follower& feed, const feed::match& match,
+                 const source_key& key, read_callback done, creative_store::media_list creatives) {
   const auto held = match.find_or_open(key.sequence);
   if (!held || key.part > held->sealed.parts_size() || model::is_gap(held->sealed, key.track, key.part)) {
+    done(nullptr);
+    return;
+  }
+  const model::further_base* further =
+      key.clean ? model::find_base(held->sealed, key.track, model::clean_base) : nullptr;
+  if (key.clean && further == nullptr) {
     done(nullptr);
     return;
   }
@@ -120,6 +128,13 @@ void read_source(feed::follower& feed, const feed::match& match, const source_ke
   }
   if (const std::uint32_t track_id = model::id_in_multiplex(held->sealed, key.track); track_id != 0) {
     done = separating(track_id, std::move(done));
+  }
+  if (further != nullptr && !further->hash().empty()) {
+    fetch_further_base(clock, feed, match, key.sequence, further->hash(), std::move(done));
+    return;
+  }
+  if (match.info.choices().pixels()) {
+    done = detaching(key.clean ? model::clean_base : model::usual_base, std::move(done));
   }
   if (key.part == 0) {
     feed::read_joined(feed, model::base_hashes(held->sealed, key.track), std::move(done));

@@ -5,6 +5,7 @@
 #include "feed/follower.h"
 #include "render/creative_store.h"
 #include "render/object_key.h"
+#include "util/scheduler.h"
 
 namespace touchline::render {
 
@@ -13,7 +14,8 @@ const shared_bytes& no_slate();
 
 /// The source must have arrived. `done` gets null if its bytes cannot be had, and may run before this
 /// returns. `creatives` are those of its ads.
-void read_source(feed::follower& feed, const feed::match& match, const source_key& key,
-                 std::function<void(shared_bytes)> done, creative_store::media_list creatives = {});
+void read_source(util::scheduler& clock, feed::follower& feed, const feed::match& match,
+                 const source_key& key, std::function<void(shared_bytes)> done,
+                 creative_store::media_list creatives = {});
 
 }  // namespace touchline::render

@@ -44,6 +44,12 @@ TEST(credentials, the_start_of_a_token_of_any_format_names_its_session) {
   EXPECT_EQ(session_named_in("%" + token), std::nullopt);
 }
 
+TEST(credentials, a_token_carries_the_first_choice_of_picture) {
+  session_claims claims = session;
+  claims.first_choice = {999, 999, no_sponsor, 0, picture_choice::clean};
+  EXPECT_EQ(signer.read_token(signer.token_for(claims)).value().first_choice, claims.first_choice);
+}
+
 TEST(credentials, a_token_of_format_1_has_no_limits) {
   const auto read = signer.read_token("AQAAD6Herb7vASNFZ4mrze8AAABNACcD5wAbAAPx-j18SGE5X9BORoGRlA_3");
   ASSERT_TRUE(read);

@@ -178,7 +178,8 @@ class Timeline : public ::testing::Test {
     render::source_key key{.sequence = number, .track = track};
     key.part = static_cast<decltype(key.part)>(part);
     std::string bytes;
-    render::read_source(edge, match, key, [&bytes](const shared_bytes& found) { bytes = *found; });
+    render::read_source(rig.world[0], edge, match, key,
+                        [&bytes](const shared_bytes& found) { bytes = *found; });
     return bytes;
   }
   std::vector<played_stream> played(segment_number number, track_id track) {

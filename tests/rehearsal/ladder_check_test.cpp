@@ -110,7 +110,7 @@ struct LadderCheck : ::testing::Test {
 
   /// What was found, by reading and by decoding.
   std::string hand_in(const answer& given) {
-    const auto [language, stats, sponsor] = names.names(given.choice);
+    const auto [language, stats, sponsor, picture] = names.names(given.choice);
     json box{
         {"session", "S"},
         {"segment", 0},

@@ -92,7 +92,7 @@ std::vector<sound_label> choose_commentaries(const source_info& source, const la
 void check_total_rate(const ladder& plan, int max_kbit_s) {
   int kbit_s = commentary_kbit_s * static_cast<int>(plan.commentaries.size());
   for (const rung& each : plan.rungs) {
-    kbit_s += each.kbit_s;
+    kbit_s += each.kbit_s * plan.bases_a_rung();
   }
   if (kbit_s > max_kbit_s) {
     throw std::runtime_error(
@@ -134,7 +134,8 @@ ladder plan_ladder(const source_info& source, const ladder_options& options) {
               .rate = source.rate,
               .pixels = options.pixels,
               .whole_playlists = options.whole_playlists,
-              .uncropped = options.uncropped};
+              .uncropped = options.uncropped,
+              .clean_bases = options.clean_bases};
   plan.rate.seconds *= std::llround(std::ceil(source.rate.value() / max_frames_a_second));
   plan.segment_frames = std::max<std::int64_t>(std::llround(options.segment_s * plan.rate.value()), 1);
 
@@ -144,14 +145,15 @@ ladder plan_ladder(const source_info& source, const ladder_options& options) {
       options.rungs.empty() ? usual_rungs(source_height) : requested_rungs(options.rungs, source_height);
   // A segment may also spend the encoder's buffer, which holds one second.
   const auto max_kbit_s = static_cast<int>(max_segment_kbit / (options.segment_s + 1));
+  const int max_rung_kbit_s = max_kbit_s / plan.bases_a_rung();
   for (rung& each : plan.rungs) {
-    if (each.kbit_s > max_kbit_s) {
+    if (each.kbit_s > max_rung_kbit_s) {
       throw std::runtime_error(
           fmt::format("at {} kbit/s a segment could pass 8 MiB. Stay within {}, or shorten the segments",
-                      each.kbit_s, max_kbit_s));
+                      each.kbit_s, max_rung_kbit_s));
     }
     if (each.kbit_s == 0) {
-      each.kbit_s = std::min(usual_kbit_s(each.height, plan.rate), max_kbit_s);
+      each.kbit_s = std::min(usual_kbit_s(each.height, plan.rate), max_rung_kbit_s);
     }
   }
   if (options.parts > 1) {

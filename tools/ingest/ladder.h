@@ -34,7 +34,8 @@ struct ladder_options {
   /// whole ladder's segment to 8 MiB. Turn it on for HD video whose viewers use the player module. See
   /// journal/streamed-segments.md.
   bool whole_playlists = false;
-  bool uncropped = true;  // bands are to hide none of the play
+  bool uncropped = true;     // bands are to hide none of the play
+  bool clean_bases = false;  // each rung is encoded a second time, with no room for bands
 };
 
 /// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target
@@ -52,9 +53,11 @@ struct ladder {
   std::int64_t part_frames = 0;  // of all but a segment's last part; 0 for whole segments
   bool whole_playlists = false;
   bool uncropped = true;
+  bool clean_bases = false;
 
   /// Of the commentaries, with commas between them.
   [[nodiscard]] std::string languages() const;
+  [[nodiscard]] int bases_a_rung() const { return clean_bases ? 2 : 1; }
   [[nodiscard]] bool is_low_latency() const { return in_parts() && !whole_playlists; }
   [[nodiscard]] bool in_parts() const { return part_frames != 0; }
   /// To declare for a segment of this length. One part would make it a whole segment.

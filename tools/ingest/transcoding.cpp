@@ -27,6 +27,7 @@ std::string to_argument(const transcoding_job& job) {
   message.set_parts(job.ladder.parts);
   message.set_whole_playlists(job.ladder.whole_playlists);
   message.set_uncropped(job.ladder.uncropped);
+  message.set_clean_bases(job.ladder.clean_bases);
   if (job.delay_ms) {
     message.set_delay_ms(*job.delay_ms);
   }
@@ -47,7 +48,8 @@ transcoding_job from_argument(std::string_view argument) {
                                  .pixels = message.pixels(),
                                  .parts = message.parts(),
                                  .whole_playlists = message.whole_playlists(),
-                                 .uncropped = message.uncropped()},
+                                 .uncropped = message.uncropped(),
+                                 .clean_bases = message.clean_bases()},
                       .delay_ms = message.has_delay_ms() ? std::optional(message.delay_ms()) : std::nullopt};
   for (const wire::job::rung& each : message.rungs()) {
     job.ladder.rungs.push_back({each.height(), each.kbit_s()});

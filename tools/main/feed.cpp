@@ -9,6 +9,7 @@
 #include "media/parts.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/event_time.h"
+#include "overlay/input/picture_choices.h"
 #include "publishing/folder_video.h"
 #include "publishing/match_generator.h"
 #include "publishing/pitch_video.h"
@@ -83,6 +84,7 @@ std::unique_ptr<publishing::video_source> choose_video(const feed_options& optio
   if (options.pitch) {
     publishing::match_settings settings = options.generated;
     settings.pixels = settings.pixels || choices.pixels();
+    settings.pictures = overlay::wants_clean_base(choices);
     return std::make_unique<publishing::pitch_video>(settings);
   }
   if (!options.video_folder.empty()) {
@@ -188,8 +190,11 @@ void declare_destination(CLI::App& app, feed_options& options) {
 
 void declare_content(CLI::App& app, feed_options& options) {
   auto* pitch = app.add_flag("--pitch", options.pitch, "Real video of the generated match (needs ffmpeg)");
-  app.add_flag("--pixels", options.generated.pixels, "Put the overlay into that video's picture")
-      ->needs(pitch);
+  auto* pixels =
+      app.add_flag("--pixels", options.generated.pixels, "Put the overlay into that video's picture")
+          ->needs(pitch);
+  app.add_flag("--pictures", options.generated.pictures, "Let viewers have it always, for moments, or never")
+      ->needs(pixels);
   auto* video =
       app.add_option("--video", options.video_folder, "A folder of fMP4: init.mp4 and numbered .m4s files")
           ->check(CLI::ExistingDirectory)

@@ -10,6 +10,7 @@
 #include "main/destination.h"
 #include "main/tool_summaries.h"
 #include "overlay/input/catalogue.h"
+#include "overlay/input/picture_choices.h"
 #include "util/log.h"
 
 namespace touchline::cli {
@@ -44,6 +45,7 @@ ingest::ladder_options choose_ladder(const ingest_options& options, const destin
     throw std::runtime_error("the origin's answer is not a match's catalogue: " + catalogue.error);
   }
   ladder.pixels = catalogue.choices.pixels();
+  ladder.clean_bases = overlay::wants_clean_base(catalogue.choices);
   return ladder;
 }
 

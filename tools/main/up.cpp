@@ -92,7 +92,7 @@ int run(const up_options& options) {
     std::vector<std::string> argv{
         ctl::server_program(), "feed", "--cluster", options.cluster.dir / "cluster.json", "--match", "final"};
     if (ctl::find_program("ffmpeg")) {
-      argv.insert(argv.end(), {"--pitch", "--pixels"});
+      argv.insert(argv.end(), {"--pitch", "--pixels", "--pictures"});
     } else {
       fmt::print("ffmpeg is not installed, so the built-in match has overlays but no picture.\n");
     }

@@ -24,6 +24,7 @@ struct watch_options {
   std::string language;
   std::string stats;
   std::string sponsor;
+  std::string picture;
   std::uint64_t segments = 0;
   std::filesystem::path output;
 };
@@ -41,7 +42,7 @@ class console final : public player::viewer_observer {
       output_.exceptions(std::ios::failbit | std::ios::badbit);
       output_.open(options.output, std::ios::binary | std::ios::app);  // emptied once there is video for it
     }
-    viewer_.join(options.token, {options.language, options.stats, options.sponsor});
+    viewer_.join(options.token, {options.language, options.stats, options.sponsor, options.picture});
   }
 
   /// Stops the loop once every impression is confirmed, or after a few seconds.
@@ -270,6 +271,7 @@ action declare_watch(CLI::App& app) {
   app.add_option("--language", options->language, "The language (the catalogue's first)");
   app.add_option("--stats", options->stats, "The stats layer (the catalogue's first)");
   app.add_option("--sponsor", options->sponsor, "The sponsor (the catalogue's first)");
+  app.add_option("--picture", options->picture, "cards, moments or clean (the catalogue's first)");
   app.add_option("--segments", options->segments, "Leave after this many (at the end of the match)");
   app.add_option("--output", options->output, "Save the video here");
   app.footer(R"(Examples:

@@ -170,6 +170,7 @@ std::optional<viewer_box> read_viewer_box(std::string_view json) {
       !(has(chosen, "sponsor", names.sponsor) || chosen["sponsor"].is_null())) {
     return std::nullopt;
   }
+  has(chosen, "picture", names.picture);
   return box;
 }
 

@@ -34,6 +34,7 @@ struct choice_names {
   std::string_view language;
   std::string_view stats;
   std::string_view sponsor;  // empty for none
+  std::string_view picture;  // empty for the match's default
 };
 
 struct versioned_choice {

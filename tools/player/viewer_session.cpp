@@ -18,9 +18,13 @@ constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 }  // namespace
 
 util::json choice_body(const choice_names& names) {
-  return {{"language", names.language},
-          {"stats", names.stats},
-          {"sponsor", names.sponsor.empty() ? util::json() : util::json(names.sponsor)}};
+  util::json body{{"language", names.language},
+                  {"stats", names.stats},
+                  {"sponsor", names.sponsor.empty() ? util::json() : util::json(names.sponsor)}};
+  if (!names.picture.empty()) {
+    body["picture"] = names.picture;
+  }
+  return body;
 }
 
 bool viewer_session::open(const std::vector<std::string>& urls, const std::vector<std::string>& sites) {

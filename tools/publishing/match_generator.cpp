@@ -124,6 +124,11 @@ model::catalogue generate_catalogue(const match_settings& settings) {
     describe(*choices.mutable_home(), "Harbour Town", "HAR", "#ff4d5e");
     describe(*choices.mutable_away(), "Upland", "UPL", "#58a6ff");
   }
+  if (settings.pictures) {
+    for (const auto each : {picture_choice::cards, picture_choice::moments, picture_choice::clean}) {
+      choices.add_pictures(static_cast<std::uint32_t>(each));
+    }
+  }
   return choices;
 }
 

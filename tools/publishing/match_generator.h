@@ -34,6 +34,7 @@ struct match_settings {
   double retracted_goal_share = 0.1;
   millis feed_lead_ms = 3000;
   bool pixels = false;     // the overlay is in the picture, and has teams and a clock to show
+  bool pictures = false;   // with `pixels`: viewers may choose any picture
   bool encrypted = false;  // under one key, which the cluster makes
   std::uint32_t rewind_s = 0;
 };

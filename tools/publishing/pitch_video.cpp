@@ -1,60 +1,18 @@
 #include "publishing/pitch_video.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-#include <fmt/format.h>
-#include <spawn.h>
-#include <sys/socket.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
-#include <array>
-#include <csignal>
-#include <system_error>
-
-#include "media/boxes.h"
 #include "pixels/base_encoding.h"
+#include "pixels/further_bases.h"
 
 namespace touchline::publishing {
 namespace {
 
-constexpr millis frame_ms = 40;
-constexpr int frames_a_segment = segment_period_ms / frame_ms;
 /// The muxer closes a fragment only when it has the first frames of the next.
 constexpr int frames_ahead = 5;
-constexpr const char* encoder_died =
-    "ffmpeg stopped making the pitch's video; it needs to be built with libx264";
 
-/// The scaler has one thread: when it converts the colour matrix, each further thread only adds work.
-std::vector<std::string> encoder_command(const pitch_picture& picture, bool takes_bands, int frames_a_part) {
-  const std::string encoding =
-      takes_bands ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
-                  : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
-  return absl::StrSplit(
-      fmt::format("ffmpeg -loglevel error -filter_threads 1 -probesize 32 -f rawvideo -pixel_format yuv420p "
-                  "-video_size {}x{} -framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
-                  "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
-                  "-frag_duration {} -flush_packets 1 -f mp4 pipe:1",
-                  picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment,
-                  frames_a_part * frame_ms * 1000),
-      ' ');
-}
-
-/// Its own process group keeps Ctrl-C from it. It ends when its input does, so it cannot outlive us.
-int spawn_encoder(std::vector<std::string> words, int socket, pid_t& pid) {
-  std::vector<char*> argv(words.size() + 1);
-  std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-  const int error = posix_spawnp(&pid, argv[0], &actions, &attributes, argv.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  return error;
+std::string pitch_options(const pixels::base_encoding& encoding) {
+  return absl::StrJoin(encoding.arguments(), " ") + " -crf 28";
 }
 
 }  // namespace
@@ -62,69 +20,45 @@ int spawn_encoder(std::vector<std::string> words, int socket, pid_t& pid) {
 pitch_video::pitch_video(const match_settings& settings)
     : pitch_(settings.seed, settings.incidents_per_minute),
       picture_(settings.pixels ? 2 : 1),
-      frames_a_part_(1 + ((frames_a_segment - 1) / static_cast<int>(settings.parts))) {
-  std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot open a socket to ffmpeg");
+      frames_a_part_(1 + ((pitch_frames_a_segment - 1) / static_cast<int>(settings.parts))),
+      usual_(picture_,
+             settings.pixels ? pitch_options(pixels::base_encoding_for(picture_.height()))
+                             : "-c:v libx264 -threads 1 -preset veryfast -crf 36",
+             frames_a_part_) {
+  if (settings.pictures) {
+    clean_.emplace(picture_, pitch_options(pixels::clean_encoding_for(picture_.height())), frames_a_part_);
   }
-  socket_ = ends[0];
-  const int error =
-      spawn_encoder(encoder_command(picture_, settings.pixels, frames_a_part_), ends[1], encoder_);
-  close(ends[1]);
-  if (error != 0) {
-    close(socket_);
-    throw std::system_error(error, std::generic_category(), "the pitch's video needs ffmpeg; install it");
-  }
-}
-
-pitch_video::~pitch_video() {
-  kill(encoder_, SIGKILL);
-  waitpid(encoder_, nullptr, 0);
-  close(socket_);
 }
 
 std::optional<base_segment> pitch_video::segment(segment_number /*number*/) {
-  send_frames(init_ ? frames_a_segment : frames_a_segment + frames_ahead);
+  send_frames(pitch_frames_a_segment + (init_ ? 0 : frames_ahead));
   if (!init_) {
-    init_ = share(receive_through("moov"));
+    init_ = share(usual_.receive_through("moov"));
+    if (clean_) {
+      clean_->receive_through("moov");
+    }
   }
   base_segment made{.init = init_};
-  for (int frames = 0; frames < frames_a_segment; frames += frames_a_part_) {
-    made.bytes += receive_through("mdat");
+  for (int frames = 0; frames < pitch_frames_a_segment; frames += frames_a_part_) {
+    std::string fragment = usual_.receive_through("mdat");
+    if (clean_) {
+      pixels::attach_base(fragment, model::clean_base, clean_->receive_through("mdat"));
+    }
+    made.bytes += fragment;
   }
   return made;
 }
 
 void pitch_video::send_frames(int count) {
   for (int index = 0; index < count; ++index) {
-    for (std::string_view unsent = picture_.draw(pitch_); !unsent.empty();) {
-      const ssize_t sent = send(socket_, unsent.data(), unsent.size(), MSG_NOSIGNAL);
-      if (sent < 0 && errno != EINTR) {
-        throw std::runtime_error(encoder_died);
-      }
-      unsent.remove_prefix(std::max<ssize_t>(sent, 0));
+    const std::string& frame = picture_.draw(pitch_);
+    usual_.send_frame(frame);
+    if (clean_) {
+      clean_->send_frame(frame);
     }
-    for (millis passed_ms = 0; passed_ms < frame_ms; passed_ms += play_simulation::step_ms) {
+    for (millis passed_ms = 0; passed_ms < pitch_frame_ms; passed_ms += play_simulation::step_ms) {
       pitch_.step();
     }
-  }
-}
-
-std::string pitch_video::receive_through(std::string_view type) {
-  for (std::array<char, 16384> buffer{};;) {
-    std::string_view rest = received_;
-    while (const auto next = media::take_box(rest)) {
-      if (next->type == type) {
-        std::string boxes = received_.substr(0, received_.size() - rest.size());
-        received_.erase(0, boxes.size());
-        return boxes;
-      }
-    }
-    const ssize_t count = recv(socket_, buffer.data(), buffer.size(), 0);
-    if (count == 0 || (count < 0 && errno != EINTR)) {
-      throw std::runtime_error(encoder_died);
-    }
-    received_.append(buffer.data(), std::max<ssize_t>(count, 0));
   }
 }
 

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "overlay/input/picture_choices.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -96,11 +98,14 @@ std::optional<site_id> name_table::site_of(node_index node) const {
 std::optional<combination> name_table::find(const player::choice_names& names) const {
   const auto language = place_in(languages_, names.language);
   const auto stats = place_in(stats_, names.stats);
-  const auto sponsor = find_sponsor(names.sponsor);
-  if (!language || !stats || !sponsor) {
+  const bool pictures = overlay::has_pictures(choices_);
+  const auto sponsor = pictures && names.sponsor.empty() ? no_sponsor : find_sponsor(names.sponsor);
+  const auto picture = pictures ? overlay::picture_named(names.picture) : picture_choice::cards;
+  if (!language || !stats || !sponsor || !picture) {
     return std::nullopt;
   }
-  return combination{static_cast<std::uint16_t>(*language), static_cast<std::uint16_t>(*stats), *sponsor};
+  return combination{static_cast<std::uint16_t>(*language), static_cast<std::uint16_t>(*stats), *sponsor, 0,
+                     *picture};
 }
 
 std::optional<std::uint16_t> name_table::find_sponsor(std::string_view name) const {
@@ -109,12 +114,13 @@ std::optional<std::uint16_t> name_table::find_sponsor(std::string_view name) con
 
 player::choice_names name_table::names(combination choice) const {
   return {choices_.languages(choice.language), choices_.stats(choice.stats),
-          choices_.sponsors(choice.sponsor)};
+          choice.sponsor == no_sponsor ? std::string_view() : choices_.sponsors(choice.sponsor),
+          overlay::has_pictures(choices_) ? overlay::name_of(choice.picture) : ""};
 }
 
 std::string name_table::describe(combination choice) const {
-  const auto [language, stats, sponsor] = names(choice);
-  return fmt::format("{}/{}/{}", language, stats, sponsor);
+  const auto [language, stats, sponsor, picture] = names(choice);
+  return fmt::format("{}/{}/{}{}{}", language, stats, sponsor, picture.empty() ? "" : "/", picture);
 }
 
 }  // namespace touchline::rehearsal

@@ -7,6 +7,7 @@
 #include "ingest/sound_buffer.h"
 #include "ingest/track_files.h"
 #include "media/filler.h"
+#include "pixels/further_bases.h"
 
 namespace touchline::ingest {
 namespace {
@@ -30,23 +31,33 @@ void mark(hls_file& file, bool has_filler, std::size_t muted_tracks) {
 
 muxer::muxer(ladder plan, const rung_frames& first, file_callback on_file)
     : plan_(std::move(plan)), on_file_(std::move(on_file)) {
-  for (std::size_t index = 0; index < first.size(); ++index) {
-    add_rung(plan_.rungs[index], *first[index]);
+  const std::vector<pixels::base_encoding> encodings = encodings_of(plan_);
+  const std::size_t rungs = plan_.rungs.size();
+  for (std::size_t index = 0; index < rungs; ++index) {
+    add_rung(plan_.rungs[index], encodings[index], *first[index]);
   }
   for (std::size_t index = 0; index < plan_.commentaries.size(); ++index) {
     add_commentary();
   }
-  const std::size_t tracks_a_file = plan_.in_parts() ? encoders_.size() : 1;
-  for (std::size_t track = 0; track < encoders_.size(); track += tracks_a_file) {
-    writers_.emplace_back(std::span(encoders_).subspan(track, tracks_a_file),
-                          plan_.time_us(plan_.segment_frames));
+  const std::size_t usual = encoders_.size();
+  for (std::size_t index = rungs; index < encodings.size(); ++index) {
+    add_rung(plan_.rungs[index - rungs], encodings[index], *first[index]);
+  }
+  add_writers(std::span(encoders_).first(usual), writers_);
+  add_writers(std::span(encoders_).subspan(usual), clean_writers_);
+}
+
+void muxer::add_writers(std::span<const av::codec> encoders, std::deque<fragment_writer>& to) const {
+  const std::size_t tracks_a_file = plan_.in_parts() ? encoders.size() : 1;
+  for (std::size_t track = 0; track < encoders.size(); track += tracks_a_file) {
+    to.emplace_back(encoders.subspan(track, tracks_a_file), plan_.time_us(plan_.segment_frames));
   }
 }
 
-void muxer::add_rung(const rung& which, const AVFrame& first) {
+void muxer::add_rung(const rung& which, const pixels::base_encoding& encoding, const AVFrame& first) {
   av::codec encoder;
   av::dictionary options;
-  for (const auto& [name, value] : encoding_of(plan_, which).options) {
+  for (const auto& [name, value] : encoding.options) {
     if (name == "c") {
       encoder = make_encoder(value);
     } else {
@@ -120,14 +131,33 @@ void muxer::add(std::size_t track, AVFrame* frame) {
     }
     av::check(result, "encode a frame");
     packet->duration = is_picture ? 1 : packet->duration;
-    writers_[plan_.in_parts() ? 0 : track].add(plan_.in_parts() ? track : 0, std::move(packet));
+    write(track, std::move(packet));
   }
   const auto is_ready = [this](const fragment_writer& each) {
     return each.reaches(next_cut(), encoders_.front()->time_base);
   };
-  while (!unsent_.empty() && std::ranges::all_of(writers_, is_ready)) {
+  while (!unsent_.empty() && std::ranges::all_of(writers_, is_ready) &&
+         std::ranges::all_of(clean_writers_, is_ready)) {
     cut(next_cut(), false);
   }
+}
+
+void muxer::write(std::size_t track, av::packet packet) {
+  const std::size_t usual = plan_.rungs.size() + plan_.commentaries.size();
+  std::deque<fragment_writer>& writers = track < usual ? writers_ : clean_writers_;
+  track -= track < usual ? 0 : usual;
+  writers[plan_.in_parts() ? 0 : track].add(plan_.in_parts() ? track : 0, std::move(packet));
+}
+
+std::string muxer::cut_file(std::size_t file, std::int64_t end_frame) {
+  const AVRational time_base = encoders_.front()->time_base;
+  std::string bytes = writers_[file].cut(end_frame, time_base);
+  if (const std::string clean =
+          file < clean_writers_.size() ? clean_writers_[file].cut(end_frame, time_base) : "";
+      !clean.empty()) {
+    pixels::attach_base(bytes, model::clean_base, clean);
+  }
+  return bytes;
 }
 
 std::set<std::size_t> muxer::take_muted(std::int64_t end_frame) {
@@ -164,7 +194,7 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
   std::vector<hls_file> files;
   for (std::size_t track = 0; track < writers_.size(); ++track) {
     hls_file file{.name = segment_name(plan_, track, segment.index),
-                  .bytes = writers_[track].cut(end_frame, encoders_.front()->time_base),
+                  .bytes = cut_file(track, end_frame),
                   .headers = plan_.in_parts()
                                  ? fmt::format("Touchline-Parts: {}\r\n{}", plan_.parts_in(segment.frames),
                                                plan_.whole_playlists ? "Touchline-Playlists: whole\r\n" : "")

@@ -1,5 +1,6 @@
 // Encodes every track, and gives the files for the origins: each track's own, or for parts, one multiplex.
-// The rungs are the first tracks, and the commentaries follow.
+// The rungs are the first tracks, and the commentaries follow. Any clean bases come last, and travel inside
+// their rungs' files (pixels/further_bases.h).
 #pragma once
 
 #include <deque>
@@ -41,12 +42,20 @@ class muxer {
   void mark_muted(std::size_t track, std::int64_t pts) { unsent_muted_[track].push_back(pts); }
   /// `pts` counts frames or samples from 0, and has no holes. Tracks wait for each other, so all must go on.
   void add(std::size_t track, AVFrame* frame);
+  /// The track that takes the frame at that place in rung_frames.
+  [[nodiscard]] std::size_t track_of_picture(std::size_t index) const {
+    return index < plan_.rungs.size() ? index : index + plan_.commentaries.size();
+  }
   void finish();
 
  private:
-  void add_rung(const rung& which, const AVFrame& first);
+  void add_rung(const rung& which, const pixels::base_encoding& encoding, const AVFrame& first);
   void add_commentary();
   void add_track(av::codec encoder, av::dictionary& options);
+  void add_writers(std::span<const av::codec> encoders, std::deque<fragment_writer>& to) const;
+  void write(std::size_t track, av::packet packet);
+  /// With its clean base.
+  std::string cut_file(std::size_t file, std::int64_t end_frame);
   [[nodiscard]] bool is_key_frame(std::int64_t frame) const;
   /// Where the part or the whole segment that is due next ends.
   [[nodiscard]] std::int64_t next_cut() const;
@@ -58,7 +67,8 @@ class muxer {
   ladder plan_;
   file_callback on_file_;
   std::vector<av::codec> encoders_;
-  std::deque<fragment_writer> writers_;  // one for each track, or one for all
+  std::deque<fragment_writer> writers_;        // one for each track, or one for all
+  std::deque<fragment_writer> clean_writers_;  // likewise, of the rungs
   std::deque<segment_plan> unsent_;
   std::vector<std::int64_t> unsent_filler_;
   std::map<std::size_t, std::vector<std::int64_t>> unsent_muted_;  // by track

@@ -89,24 +89,32 @@ void picture_format::describe(source_info& source) const {
   source.rate.seconds *= fields && source.rate.value() > max_interlaced_frame_rate ? 2 : 1;
 }
 
-pixels::base_encoding encoding_of(const ladder& plan, const rung& which) {
-  return plan.pixels ? pixels::base_encoding_for(
-                           which.height, plan.uncropped ? pixels::framing::fit : pixels::framing::fill)
-                     : ordinary_encoding(plan.source, which.height);
+std::vector<pixels::base_encoding> encodings_of(const ladder& plan) {
+  const pixels::framing play = plan.uncropped ? pixels::framing::fit : pixels::framing::fill;
+  std::vector<pixels::base_encoding> all;
+  all.reserve(plan.rungs.size() * plan.bases_a_rung());
+  for (const rung& each : plan.rungs) {
+    all.push_back(plan.pixels ? pixels::base_encoding_for(each.height, play)
+                              : ordinary_encoding(plan.source, each.height));
+  }
+  for (std::size_t index = 0; plan.clean_bases && index < plan.rungs.size(); ++index) {
+    all.push_back(pixels::clean_encoding_for(plan.rungs[index].height));
+  }
+  return all;
 }
 
 picture_filter::picture_filter(const picture_format& format, const ladder& plan)
     : format_(format), graph_(avfilter_graph_alloc()) {
+  const std::vector<pixels::base_encoding> encodings = encodings_of(plan);
   std::string text = fmt::format(
       "sws_flags=bicubic;buffer@source=video_size={}x{}:pix_fmt={}:time_base=1/1000000:pixel_aspect={}/"
       "{},{},split={}",
       format.width, format.height, format.pixel_format, format.aspect_across, format.aspect_down,
-      common_filters(format), plan.rungs.size());
+      common_filters(format), encodings.size());
   std::string branches;
-  for (std::size_t index = 0; index < plan.rungs.size(); ++index) {
+  for (std::size_t index = 0; index < encodings.size(); ++index) {
     text += fmt::format("[rung{}]", index);
-    branches +=
-        fmt::format(";[rung{0}]{1},buffersink@rung{0}", index, encoding_of(plan, plan.rungs[index]).filter);
+    branches += fmt::format(";[rung{0}]{1},buffersink@rung{0}", index, encodings[index].filter);
   }
   AVFilterInOut* inputs = nullptr;  // both stay empty
   AVFilterInOut* outputs = nullptr;
@@ -114,7 +122,7 @@ picture_filter::picture_filter(const picture_format& format, const ladder& plan)
             "filter this picture");
   av::check(avfilter_graph_config(graph_.get(), nullptr), "filter this picture");
   source_ = avfilter_graph_get_filter(graph_.get(), "buffer@source");
-  for (std::size_t index = 0; index < plan.rungs.size(); ++index) {
+  for (std::size_t index = 0; index < encodings.size(); ++index) {
     sinks_.push_back(
         avfilter_graph_get_filter(graph_.get(), fmt::format("buffersink@rung{}", index).c_str()));
   }

@@ -27,10 +27,11 @@ struct picture_format {
   bool operator==(const picture_format&) const = default;
 };
 
-/// A rung's size is fixed by the source's first shape, and any later shape is fitted within it.
-pixels::base_encoding encoding_of(const ladder& plan, const rung& which);
+/// Of each rung, and then of each one's clean base if it has that. A rung's size is fixed by the source's
+/// first shape, and any later shape is fitted within it.
+std::vector<pixels::base_encoding> encodings_of(const ladder& plan);
 
-/// One frame of each rung.
+/// One frame for each of those.
 using rung_frames = std::vector<av::frame>;
 
 class picture_filter {

@@ -37,7 +37,8 @@ void log_plan(const ladder& plan) {
                          {"audio_streams", plan.commentaries.size()},
                          {"languages", plan.languages()},
                          {"parts", plan.in_parts() ? plan.parts_in(plan.segment_frames) : 1},
-                         {"pixels", plan.pixels}});
+                         {"pixels", plan.pixels},
+                         {"bases", plan.bases_a_rung()}});
 }
 
 int decoder_threads(const transcoding_job& job, frame_rate rate) {
@@ -280,14 +281,14 @@ void pipeline::encode_frame() {
     muxer_->mark_filler(frames_);
   }
   const std::string captions = captions_.due_before(start_us_ + length_us() + (frame_us() * 3 / 4));
-  for (std::size_t track = 0; track < shown_.size(); ++track) {
-    const av::frame frame(av_frame_clone(shown_[track].get()));
+  for (std::size_t index = 0; index < shown_.size(); ++index) {
+    const av::frame frame(av_frame_clone(shown_[index].get()));
     frame->pts = frames_;
     if (!captions.empty()) {
       std::memcpy(av_frame_new_side_data(frame.get(), AV_FRAME_DATA_A53_CC, captions.size())->data,
                   captions.data(), captions.size());
     }
-    muxer_->add(track, frame.get());
+    muxer_->add(muxer_->track_of_picture(index), frame.get());
   }
   ++frames_;
   ++times_shown_;

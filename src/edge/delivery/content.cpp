@@ -5,6 +5,7 @@
 #include "ads/pod.h"
 #include "model/tracks.h"
 #include "overlay/input/sponsors.h"
+#include "overlay/pictures.h"
 #include "pixels/mark.h"
 
 namespace touchline::edge {
@@ -32,10 +33,13 @@ content content_of(const model::catalogue& choices, const model::seal& sealed, s
   }
   auto shown = overlay::shown_combination(choices, sealed, number, viewer.chosen, viewer.session,
                                           viewer.country, turn);
+  const bool clean = viewer.clean.value_or(
+      overlay::shows_clean(sealed, number, track, viewer.chosen, shown ? shown->sponsor : no_sponsor));
   if (shown) {
     shown->mark = pixels::mark_variant(sealed.mark_key(), viewer.session.session, number);
+    shown = overlay::in_picture(*shown, clean);
   }
-  return {.variant = shown};
+  return {.variant = shown, .clean = clean};
 }
 
 }  // namespace touchline::edge

@@ -14,11 +14,12 @@
 
 namespace touchline::edge {
 
-/// At most one member is set. With none, it is the plain segment.
+/// At most one of the first three members is set. With none, it is the plain segment.
 struct content {
   std::optional<combination> variant;  // sound has the one variant
   ad_window ads;                       // that take the place of the match
   bool slate = false;                  // likewise, for a viewer who is blacked out
+  bool clean = false;                  // the match is shown from its clean base, plain or not
 
   bool operator==(const content&) const = default;
 };
@@ -30,6 +31,9 @@ struct viewing {
   country_code country;
   bool blacked_out = false;
   ad_window ads;  // what its pod has in that segment
+  /// Set where the picture is no longer a choice: a later part must be of the first one's base, and a clean
+  /// base may have been late.
+  std::optional<bool> clean;
 };
 
 /// Until the segment is sealed, an earlier seal gives the best guess. `turn` only saves work.

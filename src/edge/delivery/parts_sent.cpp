@@ -18,11 +18,13 @@ void parts_sent::add(const feed::match& match, const shown_part& sent) {
     newest_ = 0;
     variant_ = sent.variant;
     ads_ = sent.ads;
+    clean_ = sent.clean;
     unbroken_ = sent.part == 1;
     sponsor_.reset();
   } else {
     return;  // a straggler from a segment that the player has left
   }
+  clean_ = sent.part == 1 ? sent.clean : clean_;  // the player may have begun the segment again
   if (!follows || !sent.ads) {
     lead_in_ = sent.ads ? sent.part : 0;
   }

@@ -16,6 +16,7 @@ struct shown_part {
   std::uint16_t part = 0;              // counted from 1
   std::optional<combination> variant;  // nothing if it is plain
   ad_window ads;
+  bool clean = false;
 };
 
 class parts_sent {
@@ -30,6 +31,10 @@ class parts_sent {
   /// Nothing unless this machine has sent some of that segment.
   [[nodiscard]] std::optional<ad_window> ads_in(segment_number segment) const {
     return is_of(segment) ? std::optional(ads_) : std::nullopt;
+  }
+  /// Likewise, whether that was of the clean base.
+  [[nodiscard]] std::optional<bool> clean_in(segment_number segment) const {
+    return is_of(segment) ? std::optional(clean_) : std::nullopt;
   }
 
   void add(const feed::match& match, const shown_part& sent);
@@ -51,6 +56,7 @@ class parts_sent {
   std::uint16_t lead_in_ = 0;  // the ad's latest part that needed no earlier one; 0 if none
   std::optional<combination> variant_;
   ad_window ads_;
+  bool clean_ = false;
   bool unbroken_ = false;                 // every part so far was sent from here, in order, with `variant_`
   std::optional<std::uint16_t> sponsor_;  // that the first part showed, unless a later one did not
   std::optional<impression> owed_;        // for `newest_`

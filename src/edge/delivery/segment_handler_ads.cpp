@@ -92,6 +92,13 @@ content segment_handler::content_for(const segment_request& request) const {
     key.ads = ads_due(request, *pause).value_or(ad_window{});
     who.ads = cache_.creatives().can_show(key, choices.advertising(), sealed) ? key.ads : ad_window{};
   }
+  if (request.part > 1 && !request.is_audio()) {
+    who.clean = request.earlier_parts().clean_in(request.number);
+  }
+  if (!who.clean &&
+      (request.clean_failed || (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)))) {
+    who.clean = false;
+  }
   return content_of(choices, sealed, request.number, request.track, who, viewer.turn);
 }
 

@@ -228,12 +228,15 @@ segment_handler::verdict segment_handler::check(const segment_request& request, 
     return verdict::no_slate;
   }
   const bool ads_settled = request.viewer->quorum_lost || !awaits_ads(request);
-  return ads_settled && ready.ads == due.ads && ready.slate == due.slate ? verdict::send : verdict::stale;
+  return ads_settled && ready.ads == due.ads && ready.slate == due.slate && request.shows.clean == due.clean
+             ? verdict::send
+             : verdict::stale;
 }
 
 void segment_handler::send(id which, const render::delivery& ready) {
   segment_request& request = *held_.find(which);
   request.ads_failed |= ready.ads && ready.body.empty();
+  request.clean_failed |= request.shows.clean && ready.body.empty();
   const content due = content_for(request);
   verdict next = check(request, ready, due);
   request.by_cdn &= next != verdict::send || !ready.ads;  // the CDN has no ads

@@ -49,10 +49,11 @@ struct segment_request : segment_ask {
 
   // What it waits for.
   content shows;
-  bool ads_failed = false;  // so it gets the match
-  bool redraws = false;     // as in render::source_key
-  bool by_cdn = false;      // the answer says where its video is, in place of holding it
-  bool boxes_only = false;  // so it has asked for a composite with no video
+  bool ads_failed = false;    // so it gets the match
+  bool clean_failed = false;  // so it gets the cards
+  bool redraws = false;       // as in render::source_key
+  bool by_cdn = false;        // the answer says where its video is, in place of holding it
+  bool boxes_only = false;    // so it has asked for a composite with no video
 
   // Its place among the others.
   bool early = false;         // it came before the segment did
@@ -67,12 +68,17 @@ struct segment_request : segment_ask {
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const {
     return {{match->info.id(), number, track, part, redraws, shows.slate, decrypts_every_slice && has_bands(),
-             shows.ads, boxes_only},
+             shows.ads, boxes_only, shows.clean},
             variant()};
   }
   /// The one under which the cache and the queue know it, even if it waits for plain.
-  [[nodiscard]] combination variant() const { return shows.variant.value_or(combination{}); }
-  [[nodiscard]] bool has_bands() const { return !is_audio() && match->info.choices().pixels(); }
+  [[nodiscard]] combination variant() const {
+    return shows.variant.value_or(
+        combination{.picture = shows.clean ? picture_choice::clean : picture_choice::cards});
+  }
+  [[nodiscard]] bool has_bands() const {
+    return !is_audio() && !shows.clean && match->info.choices().pixels();
+  }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
   [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }
   /// A slate lasts to the end of a segment, since the real parts would not decode after it.

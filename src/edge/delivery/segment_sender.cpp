@@ -66,7 +66,7 @@ std::uint64_t version_in_receipt(const edge_context& edge, const segment_request
 }
 
 shown_part part_in(const segment_request& request, const render::delivery& ready) {
-  return {request.number, request.part, ready.variant, ready.ads};
+  return {request.number, request.part, ready.variant, ready.ads, request.shows.clean};
 }
 
 /// Notes that the response is being sent. Of a segment in parts only the last has the receipt, or else the

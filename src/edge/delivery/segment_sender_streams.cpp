@@ -15,7 +15,7 @@ void segment_sender::stream_video(const segment_request& request, const render::
                                   const std::optional<sessions::preferences>& chosen,
                                   const std::optional<impression>& shown, millis now_ms) {
   segment_stream::progress& sent = request.stream->sent;
-  const shown_part part{request.number, request.part, ready.variant, ready.ads};
+  const shown_part part{request.number, request.part, ready.variant, ready.ads, request.shows.clean};
   sent.parts.add(*request.match, part);
   sent.chosen = chosen;
   sent.earned = ready.ads || sent.parts.had_sponsor_throughout(part) ? shown : std::nullopt;

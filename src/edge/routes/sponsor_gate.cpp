@@ -1,5 +1,6 @@
 #include "edge/routes/sponsor_gate.h"
 
+#include "overlay/input/picture_choices.h"
 #include "overlay/input/sponsors.h"
 
 namespace touchline::edge {
@@ -19,6 +20,12 @@ bool authorise_none(bool entitled, const http::response_handle& reply) {
 bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
                        const http::response_handle& reply) {
   const model::catalogue& choices = match.info.choices();
+  if (!overlay::offers(choices, choice.picture, sponsors.allows_none())) {
+    reply.problem(
+        403, R"(Only a member whose token has "sponsors": [] may choose that picture. Choose one of the )"
+             R"(catalogue's "pictures".)");
+    return false;
+  }
   if (choice.sponsor == no_sponsor) {
     return authorise_none(sponsors.allows_none() || !overlay::has_sponsors(choices), reply);
   }

@@ -209,6 +209,9 @@ void fill(encoder_state& state, model::track& track, const supplier& from,
       run.set_sealed_sequence(segment->last_sequence());
     }
   }
+  if (share.size() == 1 && model::is_video(track)) {
+    *media.mutable_further_bases() = share.front().segment->further_bases();
+  }
   const model::track& past = carries_on ? before : model::track::default_instance();
   *track.mutable_rates() = model::with_segment(past.rates(), past.peak_bits_per_s(),
                                                model::bits_per_s(bytes, media.duration_ms()));
@@ -368,6 +371,7 @@ track_set take_tracks(encoder_state& state, const queued_segment& led, millis no
       fill(state, track, *from, share, set);
     } else {
       track.mutable_media()->clear_hashes();
+      track.mutable_media()->clear_further_bases();
       track.clear_substituted();
     }
     track.set_absent(set.tracks.size() > 1 &&

@@ -201,6 +201,9 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   }
   for (const staged_segment& segment : video_.encoders().staged()) {
     hashes.insert(segment.hash());
+    for (const model::further_base& each : segment.further_bases()) {
+      hashes.insert(each.hash());
+    }
   }
   const auto list_init = [&hashes](const encoder_init& init) {
     hashes.insert(init.hash());

@@ -11,6 +11,7 @@
 #include "model/replay.h"
 #include "overlay/input/labels.h"
 #include "overlay/input/looks.h"
+#include "overlay/input/picture_choices.h"
 #include "overlay/input/protection.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
@@ -127,6 +128,21 @@ std::uint16_t read_choice(const json& object, const list_rule& rule, const name_
   return found == names.end() ? 0 : static_cast<std::uint16_t>(found - names.begin());
 }
 
+picture_choice read_picture(const json& object, const model::catalogue& choices, parsed_choice& result) {
+  const json wanted = object.value("picture", json());
+  const auto picture = wanted.is_string() ? picture_named(wanted.get<std::string>()) : std::nullopt;
+  if (picture && offers(choices, *picture, true)) {
+    return *picture;
+  }
+  if (!wanted.is_null() && result.status == 200) {
+    result.status = wanted.is_string() ? 422 : 400;
+    result.error =
+        fmt::format(R"(picture {} is not in this match's catalogue; leave it out{})", excerpt(wanted),
+                    has_pictures(choices) ? R"(, or choose one of its "pictures")" : "");
+  }
+  return default_picture(choices);
+}
+
 std::string read_rewind(const json& object, model::catalogue& choices) {
   std::uint32_t rewind_s = 0;
   const bool is_valid = read_count(object, "rewind_s", "seconds", model::max_rewind_s, rewind_s).empty() &&
@@ -152,7 +168,7 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   std::string error = first_error(
       {check_keys(*object, "the catalogue",
                   {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
-                   "max_kbit_s", "compositor", "protection", "rewind_s"}),
+                   "max_kbit_s", "compositor", "protection", "rewind_s", "pictures", "ad_free_pictures"}),
        read_list(*object, language_rule, *choices.mutable_languages()),
        read_list(*object, stats_rule, *choices.mutable_stats()),
        read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
@@ -161,7 +177,8 @@ parsed_catalogue parse_catalogue(std::string_view body) {
        read_count(*object, "max_kbit_s", "kilobits a second", max_declared_kbit_s, max_kbit_s),
        read_teams(object->value("teams", json::object()), *choices.mutable_home(), *choices.mutable_away()),
        read_players(object->value("players", json::object()), *choices.mutable_players()),
-       read_compositor(*object, choices), read_protection(*object, choices), read_rewind(*object, choices)});
+       read_compositor(*object, choices), read_pictures(*object, choices), read_protection(*object, choices),
+       read_rewind(*object, choices)});
   if (!error.empty()) {
     return {.error = std::move(error)};
   }
@@ -195,6 +212,7 @@ std::string catalogue_json(const model::catalogue& choices) {
   if (choices.pixels()) {
     object["compositor"] = "pixels";
   }
+  write_pictures(choices, object);
   if (choices.has_protection()) {
     object["protection"] = protection_json(choices.protection());
   }
@@ -220,6 +238,7 @@ parsed_choice parse_choice(const model::catalogue& choices, std::string_view bod
   result.choice.sponsor = object->value("sponsor", json("")).is_null()
                               ? no_sponsor
                               : read_choice(*object, sponsor_rule, choices.sponsors(), result);
+  result.choice.picture = read_picture(*object, choices, result);
   if (result.status == 200 && is_withdrawn(choices, result.choice.sponsor)) {
     read_choice(*object, sponsor_rule, open_sponsors(choices), result);
     result.withdrawn = result.status != 200;
@@ -228,14 +247,16 @@ parsed_choice parse_choice(const model::catalogue& choices, std::string_view bod
 }
 
 bool in_catalogue(const model::catalogue& choices, combination choice) {
-  return choice.language < choices.languages_size() && choice.stats < choices.stats_size() &&
+  return choice.picture <= picture_choice::clean && choice.language < choices.languages_size() &&
+         choice.stats < choices.stats_size() &&
          (choice.sponsor < choices.sponsors_size() || choice.sponsor == no_sponsor);
 }
 
 std::string choice_members(const model::catalogue& choices, combination choice) {
-  return fmt::format(R"("language":{},"stats":{},"sponsor":{})",
+  return fmt::format(R"("language":{},"stats":{},"sponsor":{}{})",
                      util::dump(choices.languages(choice.language)), util::dump(choices.stats(choice.stats)),
-                     choice.sponsor == no_sponsor ? "null" : util::dump(choices.sponsors(choice.sponsor)));
+                     choice.sponsor == no_sponsor ? "null" : util::dump(choices.sponsors(choice.sponsor)),
+                     has_pictures(choices) ? fmt::format(R"(,"picture":"{}")", name_of(choice.picture)) : "");
 }
 
 }  // namespace touchline::overlay

@@ -34,13 +34,15 @@ struct parsed_choice {
   bool withdrawn = false;  // all that is wrong is that the sponsor is, and `choice` holds
 };
 
-/// Reads {"language", "stats", "sponsor"}. Other members are ignored; language tags compare without case.
+/// Reads {"language", "stats", "sponsor"} and any "picture". Other members are ignored; language tags compare
+/// without case.
 parsed_choice parse_choice(const model::catalogue& choices, std::string_view body);
 
 /// False for a sponsor that was added so lately that this node has not heard of it.
 bool in_catalogue(const model::catalogue& choices, combination choice);
 
-/// `"language":"es","stats":"radar","sponsor":"aurora"`, with no braces. `choice` must be in the catalogue.
+/// `"language":"es","stats":"radar","sponsor":"aurora"` and any picture, with no braces. `choice` must be in
+/// the catalogue.
 std::string choice_members(const model::catalogue& choices, combination choice);
 
 }  // namespace touchline::overlay

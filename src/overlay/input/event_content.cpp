@@ -19,6 +19,11 @@ using util::json;
 
 constexpr double max_coordinate_m = 1000;
 constexpr std::uint64_t max_added_minutes = 60;
+constexpr std::size_t max_title_bytes = 48;
+constexpr std::uint32_t usual_lower_third_s = 8;
+constexpr std::uint32_t max_lower_third_s = 120;
+constexpr std::uint32_t lineup_page_s = 4;
+constexpr std::size_t max_lineup = 30;
 constexpr double max_figure = 99'999;
 
 /// A missing member and a null one mean the same.
@@ -61,6 +66,10 @@ class content_reader {
       read_var(member(object, "state"));
     } else if (type == "figures") {
       read_figures(member(object, "figures"));
+    } else if (type == "lower_third") {
+      read_lower_third(object);
+    } else if (type == "lineup") {
+      read_lineup(object);
     } else if (incident::kind_Parse(type.get<std::string>(), &kind)) {
       content_.action = read_incident(object, kind);
     }
@@ -169,6 +178,33 @@ class content_reader {
       added.set_name(folded(read_name(name, "figures")));
       added.set_home(hundredths(pair.at("home")));
       added.set_away(hundredths(pair.at("away")));
+    }
+  }
+
+  void read_lower_third(const json& object) {
+    lower_third& shown = content_.lower_thirds.emplace_back();
+    std::uint32_t duration_s = usual_lower_third_s;
+    fail(first_error({read_text(object, "title", name_rule, *shown.mutable_title()),
+                      read_text(object, "text", name_rule, *shown.mutable_text()),
+                      read_count(object, "duration_s", "seconds", max_lower_third_s, duration_s)}));
+    shown.set_duration_s(duration_s);
+    if (shown.text().empty() || shown.title().size() > max_title_bytes) {
+      fail(fmt::format(R"(a lower third needs "text", and may have a "title" of up to {} bytes)",
+                       max_title_bytes));
+    }
+  }
+
+  void read_lineup(const json& object) {
+    lower_third& shown = content_.lower_thirds.emplace_back();
+    shown.set_duration_s(lineup_page_s);
+    shown.set_team(side_named(member(object, "team")));
+    const json& players = member(object, "players");
+    if (shown.team() == no_side || !players.is_array() || players.empty() || players.size() > max_lineup) {
+      fail(fmt::format(R"(a line-up needs "team", and the ids of 1 to {} "players")", max_lineup));
+      return;
+    }
+    for (const json& id : players) {
+      shown.add_players(id.is_number_integer() ? id.dump() : read_name(id, "players"));
     }
   }
 

@@ -34,7 +34,8 @@ struct event_content {
   std::optional<std::uint32_t> added_minutes;
   std::optional<bool> var_is_running;
   std::vector<supplied_figure> figures;
-  std::uint64_t amends = 0;  // the `seq` of an earlier revision, whatever the type
+  std::vector<lower_third> lower_thirds;  // one at most
+  std::uint64_t amends = 0;               // the `seq` of an earlier revision, whatever the type
   /// Empty for a feed that numbers its events, and for events that releases before 0.8.0 stored.
   std::string source;
   std::string error;       // if not empty, the others mean nothing

@@ -32,7 +32,9 @@ struct vocabularies {
                    {"shootout_kick", {}, {"shootoutgoal", "shootoutpenalty"}},
                    {"added_time", {"stoppagetime", "injurytime"}},
                    {"var", {"varcheck"}},
-                   {"figures"}};
+                   {"figures"},
+                   {"lower_third"},
+                   {"lineup"}};
   vocabulary teams{{"home", {"h", "hometeam"}}, {"away", {"a", "awayteam", "visitor", "visitors"}}};
   /// Folded. Those who are tracked but play for neither side.
   std::vector<std::string_view> official_teams{"referee",  "referees",  "ref",
@@ -69,7 +71,9 @@ struct vocabularies {
       {"shootout_kick", {team, player, {"scored"}}},
       {"added_time", {{"minutes"}}},
       {"var", {{"state", {"status"}}}},
-      {"figures", {{"figures"}}}};
+      {"figures", {{"figures"}}},
+      {"lower_third", {{"title"}, {"text"}, {"duration_s"}}},
+      {"lineup", {team, {"players"}}}};
 };
 
 const vocabularies& known() {
@@ -215,7 +219,7 @@ void normalise_event(json& event) {
       has_name(fields, "own_goal") && !own.is_null() && !own.is_boolean()) {
     throw misspelling(R"("own_goal" must be true or false)");
   }
-  if (has_name(fields, "players")) {
+  if (event.at("type") == "tracking") {
     normalise_frame(event);
   }
 }

@@ -96,6 +96,7 @@ void apply_notices(match_state& state, const event_content& content, millis time
   revise(*state.mutable_added(), std::move(added), time_ms, seq);
   revise(*state.mutable_var(), std::move(checks), time_ms, seq);
   revise(*state.mutable_supplied(), content.figures, time_ms, seq);
+  revise(*state.mutable_lower_thirds(), content.lower_thirds, time_ms, seq);
 }
 
 void move_notices_with_period(match_state& state, millis began_ms) {

@@ -1,5 +1,5 @@
-// Added time, VAR checks and supplied figures. Of each kind, the event with the latest stamp holds, until it
-// is deleted.
+// Added time, VAR checks, supplied figures and lower thirds. Of each kind, the event with the latest stamp
+// holds, until it is deleted.
 #pragma once
 
 #include "overlay/input/event_content.h"

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "overlay/match/lower_thirds.h"
 #include "overlay/match/movement.h"
 
 namespace touchline::overlay {
@@ -131,6 +132,7 @@ std::string timed_figures(const std::string& figures, millis time_ms, const std:
   }
   mark_replaced_goals(state, time_ms, previous, previous_feed_seq);
   queue_banners(state, time_ms, previous, previous_feed_seq);
+  queue_lower_thirds(state, time_ms, time_ms - max_news_age_ms, previous, previous_feed_seq);
   for (incident& each : *state.mutable_incidents()) {
     if (each.replaced()) {
       each.clear_cancels();  // so that it is a plain correction at every edge, even one that knows no
@@ -145,6 +147,7 @@ std::string banner_queue(const std::string& figures) {
   whole.ParseFromString(figures);
   match_state queue;
   queue.mutable_banners()->Swap(whole.mutable_banners());
+  queue.mutable_lower_thirds()->Swap(whole.mutable_lower_thirds());
   queue.mutable_goal_marks()->Swap(whole.mutable_goal_marks());
   queue.set_banner_since_ms(whole.banner_since_ms());
   std::copy_if(whole.incidents().begin(), whole.incidents().end(),

@@ -51,7 +51,7 @@ std::optional<violation> read_choice(element root, const name_table& names,
                 : std::optional(violation{topic::bytes, "it is plain, but has choices or a layer"});
   }
   const auto text = [&](std::string_view key) { return member<std::string_view>(root[key]).value_or(""); };
-  choice = names.find({text("language"), text("stats"), text("sponsor")});
+  choice = names.find({text("language"), text("stats"), text("sponsor"), text("picture")});
   if (!plain || !choice || !present(root, "layer")) {
     return violation{topic::bytes, "its descriptor lacks `plain`, `layer` or choices from the catalogue"};
   }
@@ -140,6 +140,9 @@ std::optional<violation> check_events(element root, std::uint64_t feed_seq,
       member<std::uint64_t>(root["score"]["away"]) != away) {
     return violation{topic::events, fmt::format("the score at its feed_seq is {}-{}", home, away)};
   }
+  if (member<std::uint64_t>(root["banner"]["seq"]) > feed_seq) {
+    return violation{topic::events, "its banner is of an event beyond its prefix"};
+  }
   std::optional<violation> wrong = check_list(root, shown, context.previous_feed_seq);
   return wrong ? wrong : check_layer(root, feed_seq, published);
 }
@@ -155,6 +158,9 @@ descriptor_verdict check_descriptor(std::string_view descriptor, const descripto
                            : violation{topic::bytes, "its descriptor is not JSON with a feed_seq"};
   if (!verdict.wrong) {
     verdict.wrong = read_choice(*root, context.names, verdict.choice);
+    verdict.clean = member<std::string_view>((*root)["picture"]) == "clean";
+    verdict.has_news =
+        present(*root, "banner") || present(*root, "var_text") || present(*root, "lower_third");
   }
   if (!verdict.wrong && context.check_events) {
     verdict.wrong = check_events(*root, verdict.feed_seq, context);

@@ -21,6 +21,8 @@ struct descriptor_verdict {
   std::optional<violation> wrong;
   std::optional<combination> choice;  // nothing if it is plain
   std::uint64_t feed_seq = 0;
+  bool clean = false;     // it says so of its picture, plain or not
+  bool has_news = false;  // for which the cards come up
 };
 
 struct descriptor_context {

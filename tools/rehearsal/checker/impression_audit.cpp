@@ -160,7 +160,8 @@ void impression_audit::check_ads() {
 /// A crash may lose some, so there is only a ceiling. One more segment can reach each viewer as it leaves.
 void impression_audit::check_delivered() {
   const std::uint64_t received = results_.total(count::answers) - results_.total(count::plain) -
-                                 results_.total(count::ad_answers) + results_.total(count::joins);
+                                 results_.total(count::ad_answers) - results_.total(count::clean_pictures) +
+                                 results_.total(count::joins);
   const std::uint64_t unacknowledged = received - std::min(received, results_.total(count::acknowledged));
   if (latest() != nullptr && latest()->delivered > unacknowledged) {
     report_violation(fmt::format("at the end {} counted as delivered, but at most {} went unacknowledged",

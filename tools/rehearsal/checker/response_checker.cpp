@@ -5,6 +5,9 @@
 #include <algorithm>
 
 #include "ads/pod.h"
+#include "overlay/input/picture_choices.h"
+#include "rehearsal/checker/picture_choice_check.h"
+#include "render/base_choice.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -33,17 +36,22 @@ std::string ads_named(const player::delivery& got) {
 
 std::optional<violation> check_receipt(const response_record& response) {
   const bool plain = has_plain(response);
-  const bool earns = !plain && std::ranges::all_of(response.earlier, [&](const earlier_parts& each) {
-    return each.overlay->verdict->choice->sponsor == response.overlay->verdict->choice->sponsor;
-  });
+  const bool sponsored = !plain && response.overlay->verdict->choice->sponsor != no_sponsor;
+  const bool earns =
+      sponsored && std::ranges::all_of(response.earlier, [&](const earlier_parts& each) {
+        return each.overlay->verdict->choice->sponsor == response.overlay->verdict->choice->sponsor;
+      });
   if (response.has_receipt == earns) {
     return std::nullopt;
   }
   if (earns) {
     return violation{topic::impressions, "it has no receipt"};
   }
+  if (plain) {
+    return violation{topic::impressions, "it is plain, but has a receipt"};
+  }
   return violation{topic::impressions,
-                   plain ? "it is plain, but has a receipt" : "it shows two sponsors, but has a receipt"};
+                   fmt::format("it shows {}, but has a receipt", sponsored ? "two sponsors" : "no sponsor")};
 }
 
 }  // namespace
@@ -268,7 +276,31 @@ std::optional<violation> response_checker::check_overlays(const response_record&
       due || response.overlay->ad_video) {
     return check_in_break(response, due, published);
   }
+  if (auto wrong = check_picture(response, published)) {
+    return wrong;
+  }
   return peer_ ? std::nullopt : check_receipt(response);
+}
+
+/// A segment's first part decides its picture.
+std::optional<violation> response_checker::check_picture(const response_record& response,
+                                                         const wire::segment& published) {
+  const bool uniform = response.earlier.empty();
+  const descriptor_verdict& shown =
+      (uniform ? response.overlay : response.earlier.back().overlay)->verdict.value();
+  const std::optional<preference_state>& named =
+      uniform ? response.preferences : response.earlier.back().preferences;
+  if (!overlay::has_pictures(names_.catalogue()) || !shown.choice || !named) {
+    return std::nullopt;
+  }
+  // An edge waits before it falls back, and those who ask meanwhile share that wait.
+  const millis age_ms = response.received_ms - published.published_ms();
+  const bool may_fall_back = age_ms >= render::further_base_wait_ms &&
+                             (age_ms < segment_period_ms ||
+                              response.received_ms - response.sent_ms >= render::further_base_wait_ms ||
+                              facts_.soon_after_fault(response.received_ms));
+  return check_picture_choice(shown, {named->choice, response.number, may_fall_back}, names_.catalogue(),
+                              results_);
 }
 
 std::optional<violation> response_checker::check_in_break(const response_record& response,
@@ -314,7 +346,7 @@ std::optional<violation> response_checker::check_overlay(cached_overlay& overlay
     return violation{topic::preferences, fmt::format("its overlay is {}, which its viewer box does not name",
                                                      names_.describe(*verdict.choice))};
   }
-  if (verdict.choice && named) {
+  if (verdict.choice && verdict.choice->sponsor != no_sponsor && named) {
     const std::string fault = response.who->turns.take(names_.catalogue(), response.number,
                                                        named->choice.sponsor, verdict.choice->sponsor);
     if (!fault.empty()) {

@@ -61,6 +61,7 @@ class response_checker {
   std::optional<violation> check_overlay(cached_overlay& overlay,
                                          const std::optional<preference_state>& named, millis published_ms,
                                          const response_record& response, const wire::segment& published);
+  std::optional<violation> check_picture(const response_record& response, const wire::segment& published);
   std::optional<violation> check_in_break(const response_record& response, const ad_window& due,
                                           const wire::segment& published);
   void count_ad_events();

@@ -48,9 +48,9 @@ std::array<std::uint64_t, slots + 1> choices_by_slot(const std::optional<combina
 }  // namespace
 
 std::optional<violation> sampled_answer::check(bool whole) const {
-  return is_ad() ? check_that_it_decodes(init, *video)
-                 : check_pictures(
-                       {init, *video, descriptor, whole ? std::optional(base_pictures) : std::nullopt});
+  return is_ad() || clean ? check_that_it_decodes(init, *video)
+                          : check_pictures({init, *video, descriptor,
+                                            whole ? std::optional(base_pictures) : std::nullopt});
 }
 
 const std::string& track_checker::published_init(std::size_t track) const {
@@ -66,8 +66,11 @@ std::uint32_t track_checker::width_of(std::uint32_t rendition) const {
 }
 
 std::optional<violation> track_checker::check_video(cached_overlay& overlay, const wire::segment& published) {
-  auto found = std::ranges::find(published.renditions(), overlay.base_digest, &wire::track::digest);
-  if (found == published.renditions().end() && overlay.spliced && overlay.unlike_any_whole && overlay.base) {
+  const bool clean = overlay.verdict && overlay.verdict->clean;
+  auto found = std::ranges::find(published.renditions(), overlay.base_digest,
+                                 clean ? &wire::track::clean : &wire::track::digest);
+  if (found == published.renditions().end() && !clean && overlay.spliced && overlay.unlike_any_whole &&
+      overlay.base) {
     // The rungs' slice headers are all read alike.
     const auto stream = media::h264::read_first_stream(published_init(0));
     found = std::ranges::find(published.renditions(), digest_of_slice_data(*overlay.base, stream),
@@ -77,8 +80,8 @@ std::optional<violation> track_checker::check_video(cached_overlay& overlay, con
     return violation{topic::bytes, "its video is not that of any published rendition"};
   }
   overlay.rendition = static_cast<std::uint32_t>(found - published.renditions().begin());
-  return overlay.spliced && !overlay.unlike_any_whole ? compare_bands(overlay, published.number())
-                                                      : std::nullopt;
+  return overlay.spliced && !overlay.unlike_any_whole && !clean ? compare_bands(overlay, published.number())
+                                                                : std::nullopt;
 }
 
 std::optional<violation> track_checker::check_ads(cached_overlay& overlay, const ad_window& due,
@@ -119,9 +122,10 @@ std::optional<violation> track_checker::compare_bands(const cached_overlay& over
 
 void track_checker::sample(cached_overlay& overlay, const wire::segment& published,
                            const std::string& label) {
-  samples_.push_back(
-      {label, published_init(overlay.rendition), std::exchange(overlay.base, nullptr), overlay.descriptor,
-       published.renditions(static_cast<int>(overlay.rendition)).pictures(), published.number()});
+  samples_.push_back({label, published_init(overlay.rendition), std::exchange(overlay.base, nullptr),
+                      overlay.descriptor,
+                      published.renditions(static_cast<int>(overlay.rendition)).pictures(),
+                      published.number(), overlay.verdict && overlay.verdict->clean});
 }
 
 void track_checker::take_init(track_id track, std::string_view bytes, const match_key* key, node_index node) {

@@ -24,6 +24,7 @@ struct sampled_answer {
   std::string descriptor;  // empty for ads
   std::uint64_t base_pictures = 0;
   segment_number number = 0;
+  bool clean = false;  // its slices are known to be those published, so it need only decode
 
   [[nodiscard]] bool is_ad() const { return descriptor.empty(); }
   /// Decodes it. Unless `whole`, the key frame is enough of the match's video.

@@ -15,6 +15,7 @@
 #include "media/segment_template.h"
 #include "media/silence.h"
 #include "pixels/base_encoding.h"
+#include "pixels/further_bases.h"
 #include "pixels/layout.h"
 #include "rehearsal/checker/feed_log.h"
 #include "rehearsal/checker/match_key.h"
@@ -35,7 +36,7 @@ constexpr segment_number clip_segments = 4;
 constexpr segment_number listed_segments = 5;
 
 /// The picture scrolls, so that motion vectors point past its lower edge, towards the bands.
-std::vector<std::string> encoder_command(const scenario& settings, const fs::path& folder) {
+std::vector<std::string> encoder_command(const scenario& settings, const fs::path& folder, bool clean) {
   const auto& [rungs, commentaries] = settings.ladder;
   const model::catalogue choices = publishing::generate_catalogue(settings.match);
   std::string graph = fmt::format("testsrc2=s={}x{}:r={},scroll=h=0.003:v=0.01,noise=c0s=10:c0f=t,split={}",
@@ -45,7 +46,8 @@ std::vector<std::string> encoder_command(const scenario& settings, const fs::pat
   std::string options;
   std::vector<std::string> variants;
   for (std::size_t index = 0; index < rungs.size(); ++index) {
-    const pixels::base_encoding encoding = pixels::base_encoding_for(rungs[index].height);
+    const pixels::base_encoding encoding = clean ? pixels::clean_encoding_for(rungs[index].height)
+                                                 : pixels::base_encoding_for(rungs[index].height);
     graph += fmt::format("[source{}]", index);
     chains += fmt::format(";[source{0}]{1}[v{0}]", index, encoding.filter);
     options += fmt::format(" -map [v{0}] -b:v:{0} {1}k -maxrate:v:{0} {1}k -bufsize:v:{0} {1}k", index,
@@ -105,6 +107,15 @@ std::string fragments_of(std::string_view segment) {
   return kept;
 }
 
+/// All of it, unless it closed short.
+std::string first_parts(std::string segment, std::uint32_t planned, std::uint32_t kept) {
+  if (kept > 0) {
+    const std::string_view last = media::split_parts(segment, planned).at(kept - 1);
+    segment.resize(last.data() + last.size() - segment.data());
+  }
+  return segment;
+}
+
 }  // namespace
 
 ladder_video::ladder_video(const scenario& settings)
@@ -113,35 +124,56 @@ ladder_video::ladder_video(const scenario& settings)
       fs::temp_directory_path() / ("touchline-clip-" + util::to_hex(util::random_bytes(4)));
   fs::create_directory(folder);
   const absl::Cleanup remove_folder = [&folder] { fs::remove_all(folder); };
-  if (ctl::child_process({.argv = encoder_command(settings, folder), .log = folder / "log"}).wait() != 0) {
-    throw std::runtime_error("ffmpeg could not encode the ladder; it needs to be built with libx264: " +
-                             util::read_file(folder / "log"));
-  }
+  std::vector<stream> streams = encode(settings, folder, false);
   if (parts_ > 1) {
     const model::catalogue choices = publishing::generate_catalogue(settings.match);
     languages_ = absl::StrJoin(choices.languages().begin(),
                                choices.languages().begin() + settings.ladder.commentaries, ",");
-    read_multiplex(util::read_file(folder / "multiplex.mp4"));
-    return;
+  } else {
+    master_playlist_ = util::read_file(folder / "master.m3u8");
   }
-  master_playlist_ = util::read_file(folder / "master.m3u8");
-  for (std::size_t index = 0; index < settings.ladder.rungs.size(); ++index) {
-    read_hls(folder, fmt::format("v{}", index));
+  if (settings.match.pictures) {
+    fs::create_directory(folder / "clean");
+    std::vector<stream> clean = encode(settings, folder / "clean", true);
+    for (std::size_t index = 0; index < std::min(clean.size(), settings.ladder.rungs.size()); ++index) {
+      streams[index].clean_clip = std::move(clean[index].clip);
+    }
   }
-  for (std::uint32_t index = 0; index < settings.ladder.commentaries; ++index) {
-    read_hls(folder, fmt::format("a{}", index));
+  for (stream& each : streams) {
+    add(std::move(each));
   }
 }
 
-void ladder_video::read_hls(const fs::path& folder, const std::string& name) {
+std::vector<ladder_video::stream> ladder_video::encode(const scenario& settings, const fs::path& folder,
+                                                       bool clean) {
+  if (ctl::child_process({.argv = encoder_command(settings, folder, clean), .log = folder / "log"}).wait() !=
+      0) {
+    throw std::runtime_error("ffmpeg could not encode the ladder; it needs to be built with libx264: " +
+                             util::read_file(folder / "log"));
+  }
+  if (settings.match.parts > 1) {
+    return {read_multiplex(util::read_file(folder / "multiplex.mp4"))};
+  }
+  std::vector<stream> streams;
+  streams.reserve(settings.ladder.rungs.size() + settings.ladder.commentaries);
+  for (std::size_t index = 0; index < settings.ladder.rungs.size(); ++index) {
+    streams.push_back(read_hls(folder, fmt::format("v{}", index)));
+  }
+  for (std::uint32_t index = 0; index < settings.ladder.commentaries; ++index) {
+    streams.push_back(read_hls(folder, fmt::format("a{}", index)));
+  }
+  return streams;
+}
+
+ladder_video::stream ladder_video::read_hls(const fs::path& folder, const std::string& name) {
   stream read{.name = name, .init = util::read_file(folder / (name + "_init.mp4"))};
   for (segment_number number = 1; number <= clip_segments; ++number) {
     read.clip.push_back(fragments_of(util::read_file(folder / fmt::format("{}_{}.m4s", name, number))));
   }
-  add(std::move(read));
+  return read;
 }
 
-void ladder_video::read_multiplex(std::string_view file) {
+ladder_video::stream ladder_video::read_multiplex(std::string_view file) {
   stream read{.name = "all"};
   std::vector<std::string> segments(1);
   std::string pending;
@@ -158,7 +190,7 @@ void ladder_video::read_multiplex(std::string_view file) {
     }
   }
   read.clip.assign(segments.begin() + 1, segments.begin() + 1 + clip_segments);
-  add(std::move(read));
+  return read;
 }
 
 void ladder_video::add(stream read) {
@@ -179,10 +211,10 @@ void ladder_video::add(stream read) {
   streams_.push_back(std::move(read));
 }
 
-std::string ladder_video::stream::segment(segment_number number) const {
+std::string ladder_video::stream::segment(segment_number number, bool clean) const {
   const std::uint64_t loops = number / clip_segments;
   const std::uint32_t skipped_fragments = media::read_fragments(clip.front()).first_sequence - 1;
-  std::string bytes = clip[number % clip_segments];
+  std::string bytes = (clean ? clean_clip : clip)[number % clip_segments];
   const auto add_to_field = [&bytes](std::string_view box, std::uint64_t amount) {
     const std::string_view field = box.substr(4);  // after the version and flags
     media::set_number(bytes, field.data() - bytes.data(),
@@ -196,6 +228,21 @@ std::string ladder_video::stream::segment(segment_number number) const {
     });
   });
   return bytes;
+}
+
+std::string ladder_video::stream::upload(segment_number number) const {
+  std::string usual = segment(number);
+  if (clean_clip.empty()) {
+    return usual;
+  }
+  const std::string clean = segment(number, true);
+  std::string joined;
+  for (std::string_view own = usual, further = clean; const auto part = media::take_part(own);) {
+    std::string fragment(*part);
+    pixels::attach_base(fragment, model::clean_base, media::take_part(further).value());
+    joined += fragment;
+  }
+  return joined;
 }
 
 std::string ladder_video::stream::playlist(segment_number newest) const {
@@ -220,11 +267,11 @@ std::optional<publishing::base_segment> ladder_video::segment(segment_number num
     }
     if (parts_ > 1) {
       made.name = fmt::format("{}_{}.m4s", each.name, number);
-      made.bytes = each.segment(number);
+      made.bytes = each.upload(number);
       return made;
     }
     made.files.push_back(
-        {fmt::format("{}_{}.m4s", each.name, number), each.segment(number), publishing::file_kind::segment,
+        {fmt::format("{}_{}.m4s", each.name, number), each.upload(number), publishing::file_kind::segment,
          fmt::format("Touchline-In-Order: 1\r\nTouchline-Init: {}_init.mp4\r\n", each.name)});
     made.files.push_back({each.name + ".m3u8", each.playlist(number), publishing::file_kind::playlist});
   }
@@ -256,18 +303,18 @@ void ladder_video::close_up(std::string_view kept, std::string_view next) {
   }
 }
 
+std::string ladder_video::served(const track& of, const std::string& kept) const {
+  return of.moved.shift() == 0
+             ? kept
+             : media::retime(kept, {&of.moved, 1}, streams_[of.stream].timescales.at(of.id));
+}
+
 void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) {
   std::string kept;
   for (track& each : tracks_) {
-    kept = streams_[each.stream].segment(published.number());
-    if (parts_kept > 0) {
-      const std::string_view last = media::split_parts(kept, parts_).at(parts_kept - 1);
-      kept.resize(last.data() + last.size() - kept.data());
-    }
-    const std::string bytes =
-        each.moved.shift() == 0
-            ? kept
-            : media::retime(kept, {&each.moved, 1}, streams_[each.stream].timescales.at(each.id));
+    const stream& from = streams_[each.stream];
+    kept = first_parts(from.segment(published.number()), parts_, parts_kept);
+    const std::string bytes = served(each, kept);
     each.moved.clear_lead();
     wire::track& listed = each.video ? *published.add_renditions() : *published.add_commentaries();
     listed.set_init(published.number() == 0 ? each.served_init : "");
@@ -281,6 +328,10 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
       listed.set_slice_data(parts_ > 1 ? digest_of_slice_data(bytes, each.parameters, each.id) : 0);
       const std::size_t pictures = media::samples_of(bytes, each.id).size();
       listed.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
+    }
+    if (each.video && !from.clean_clip.empty()) {
+      const std::string clean = first_parts(from.segment(published.number(), true), parts_, parts_kept);
+      listed.set_clean(read_spliced(served(each, clean), each.id).value().base_digest);
     }
   }
   if (parts_kept > 0) {

@@ -33,9 +33,12 @@ class ladder_video final : public publishing::video_source {
     std::string init;
     std::map<std::uint32_t, std::uint32_t> timescales;  // by track id
     std::vector<std::string> clip;
+    std::vector<std::string> clean_clip;  // if viewers have a choice of picture, and it has video
     std::uint32_t clip_fragments = 0;
 
-    [[nodiscard]] std::string segment(segment_number number) const;
+    [[nodiscard]] std::string segment(segment_number number, bool clean = false) const;
+    /// With its clean base.
+    [[nodiscard]] std::string upload(segment_number number) const;
     [[nodiscard]] std::string playlist(segment_number newest) const;
   };
   struct track {
@@ -49,8 +52,13 @@ class ladder_video final : public publishing::video_source {
     model::retiming moved;                   // in the next segment
   };
 
-  void read_hls(const std::filesystem::path& folder, const std::string& name);
-  void read_multiplex(std::string_view file);
+  static stream read_hls(const std::filesystem::path& folder, const std::string& name);
+  static stream read_multiplex(std::string_view file);
+  /// The rungs' streams come first.
+  static std::vector<stream> encode(const scenario& settings, const std::filesystem::path& folder,
+                                    bool clean);
+  /// As viewers get it of that track.
+  [[nodiscard]] std::string served(const track& of, const std::string& kept) const;
   void add(stream read);
   void close_up(std::string_view kept, std::string_view next);
 

@@ -129,12 +129,12 @@ void virtual_viewer::plan_stall(std::uint32_t nth) {
 
 void virtual_viewer::change_anyhow(rng& from) {
   const combination was = record_.preferences.confirmed.back().choice;
-  const std::uint64_t which = from.below(3);
+  const std::uint64_t which = from.below(context_.settings.match.pictures ? 4 : 3);
   combination choice = was;
   for (int tries = 0; tries < 8 && choice == was; ++tries) {
     const combination drawn = context_.population.draw_choice(from, record_.nearest_site);
     choice = {which == 0 ? drawn.language : was.language, which == 1 ? drawn.stats : was.stats,
-              which == 2 ? drawn.sponsor : was.sponsor};
+              which == 2 ? drawn.sponsor : was.sponsor, 0, which == 3 ? drawn.picture : was.picture};
   }
   change_to(choice);
 }
@@ -185,7 +185,7 @@ void virtual_viewer::lose_connection() {
 }
 
 std::string virtual_viewer::peer_path(combination choice) const {
-  const auto [language, stats, sponsor] = context_.names.names(choice);
+  const auto [language, stats, sponsor, picture] = context_.names.names(choice);
   return fmt::format("/v1/peer/{}/{}/{}/{}", context_.group.match(), language, stats, sponsor);
 }
 

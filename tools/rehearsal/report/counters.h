@@ -81,8 +81,11 @@ enum class count : std::uint8_t {
   cdn_failures,          // requests that it did not answer with a segment
   stranded,  // segments that were late, or never came, for a viewer whom a failed CDN was carrying
   ad_answers,
-  ads_missed,  // answers that had the match where an ad was due
-  ad_events,   // acknowledged, by the ledger's counter
+  ads_missed,         // answers that had the match where an ad was due
+  ad_events,          // acknowledged, by the ledger's counter
+  with_cards,         // answers, by the picture that the viewer had chosen
+  clean_pictures,     // likewise
+  picture_fallbacks,  // answers that had the cards because the clean base was late
   kinds,
 };
 

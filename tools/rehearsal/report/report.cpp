@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "overlay/input/picture_choices.h"
 #include "rehearsal/checker/good_share.h"
 #include "rehearsal/coordinator/local_cdn.h"
 #include "rehearsal/report/network_report.h"
@@ -318,6 +319,20 @@ json ad_figures(const report_inputs& from) {
                     {"counted", totals != nullptr ? json(totals->ads) : json()}};
 }
 
+json picture_figures(const report_inputs& from) {
+  const counters& results = from.context.results;
+  if (!from.context.settings.match.pictures) {
+    return json::object();
+  }
+  json figures{{"fallbacks", results.total(count::picture_fallbacks)}};
+  for (const auto each : {picture_choice::cards, picture_choice::moments, picture_choice::clean}) {
+    figures[std::string(overlay::name_of(each))] = {
+        {"with_cards", results.at(count::with_cards, static_cast<std::uint32_t>(each))},
+        {"clean", results.at(count::clean_pictures, static_cast<std::uint32_t>(each))}};
+  }
+  return figures;
+}
+
 json cdn_figures(const report_inputs& from) {
   const counters& results = from.context.results;
   json figures = from.context.cdn != nullptr ? from.context.cdn->pulls() : json::object();
@@ -402,6 +417,7 @@ json make_report(const report_inputs& from) {
                            : shared_queue_figures(from.context.settings, samples, results)},
       {"cdn", cdn_figures(from)},
       {"ads", ad_figures(from)},
+      {"pictures", picture_figures(from)},
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},

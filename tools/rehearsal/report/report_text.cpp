@@ -110,6 +110,8 @@ util::json scenario_json(const scenario& settings) {
             {"rendition_changes_per_hour", population.rendition_changes_per_hour},
             {"other_device_share", population.other_device_share},
             {"leaves_per_hour", population.leaves_per_hour},
+            {"clean_share", population.clean_share},
+            {"moments_share", population.moments_share},
             {"playlist_share", population.playlist_share},
             {"one_url_share", population.one_url_share},
             {"slow_share", population.slow_share},

@@ -65,6 +65,12 @@ combination audience::draw_choice(rng& from, site_id site) const {
     choice.language =
         static_cast<std::uint16_t>(seeded_.fork(favourites).fork(site).below(settings_.match.languages));
   }
+  if (const double drawn = settings_.match.pictures ? from.unit() : 1;
+      drawn < settings_.audience.clean_share) {
+    choice.picture = picture_choice::clean;
+  } else if (drawn < settings_.audience.clean_share + settings_.audience.moments_share) {
+    choice.picture = picture_choice::moments;
+  }
   return choice;
 }
 

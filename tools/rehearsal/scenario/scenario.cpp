@@ -19,8 +19,11 @@ void apply_ladder(scenario& settings, const resizing& to) {
   auto& [rungs, commentaries] = settings.ladder;
   rungs = to.ladder.empty() ? rungs : plan_rungs(to.ladder);
   commentaries = std::min<std::size_t>(to.commentaries.value_or(commentaries), settings.match.languages);
-  settings.match.pixels = settings.match.pixels || to.pixels;
-  if (rungs.empty() && (settings.match.encrypted || longest_break_s(settings) > 0)) {  // they need real video
+  settings.match.pictures = settings.audience.clean_share + settings.audience.moments_share > 0;
+  settings.match.pixels = settings.match.pixels || to.pixels || settings.match.pictures;
+  // They need real video.
+  if (rungs.empty() &&
+      (settings.match.encrypted || settings.match.pictures || longest_break_s(settings) > 0)) {
     rungs = plan_rungs({"180"});
   }
   if (rungs.empty() && settings.match.pixels) {

@@ -60,6 +60,8 @@ struct audience_settings {
   double rendition_changes_per_hour = 120;
   double other_device_share = 0.1;
   double leaves_per_hour = 1;
+  double clean_share = 0;  // these two are of those who choose that picture
+  double moments_share = 0;
   double playlist_share = 0;
   double one_url_share = 0;
   double slow_share = 0;

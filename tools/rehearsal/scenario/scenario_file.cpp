@@ -232,10 +232,11 @@ std::vector<audience_point> read_curve(const toml::node& node) {
 }
 
 void read_audience(const toml::node& node, audience_settings& audience) {
-  const section table(node, "[audience]",
-                      {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour",
-                       "other_device_share", "leaves_per_hour", "playlist_share", "one_url_share",
-                       "slow_share", "rewind_share", "repeat_ack_share", "rendition_changes_per_hour"});
+  const section table(
+      node, "[audience]",
+      {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour", "other_device_share",
+       "leaves_per_hour", "playlist_share", "one_url_share", "slow_share", "rewind_share", "repeat_ack_share",
+       "rendition_changes_per_hour", "clean_share", "moments_share"});
   audience.viewers = read_curve(table.at("viewers"));
   table.optional("site_skew", audience.site_skew, 0, 100);
   table.optional("choice_skew", audience.choice_skew, 0, 100);
@@ -244,6 +245,11 @@ void read_audience(const toml::node& node, audience_settings& audience) {
   table.optional("rendition_changes_per_hour", audience.rendition_changes_per_hour, 0, 1800);
   table.optional("other_device_share", audience.other_device_share, 0, 1);
   table.optional("leaves_per_hour", audience.leaves_per_hour, 0, 3600);
+  table.optional("clean_share", audience.clean_share, 0, 1);
+  table.optional("moments_share", audience.moments_share, 0, 1);
+  if (audience.clean_share + audience.moments_share > 1) {
+    refuse(node.source(), "`clean_share` and `moments_share` add up to more than 1");
+  }
   table.optional("playlist_share", audience.playlist_share, 0, 1);
   table.optional("one_url_share", audience.one_url_share, 0, 1);
   table.optional("slow_share", audience.slow_share, 0, 1);

@@ -5,6 +5,7 @@
 
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/seals/sealing.h"
+#include "origin/ingest/seals/uploaded_bases.h"
 #include "origin/metadata/fingerprints.h"
 
 namespace touchline::origin {
@@ -49,10 +50,15 @@ class numbered_upload : public sealing {
   }
 
   /// For a segment or its first part. If not, that is being seen to, or the request is being refused.
-  bool is_fit_and_secure(const match_metadata& match, const blob& bytes, const arrived_parts& arrived) {
-    return takes_bands(match, {match.video().init().hash(), false, bytes, arrived.verifier},
+  bool is_fit_and_secure(const match_metadata& match, const uploaded_bases& bases,
+                         const arrived_parts& arrived) {
+    if (bases.refusal) {
+      answer({422, *bases.refusal});
+      return false;
+    }
+    return takes_bands(match, {match.video().init().hash(), false, bases.usual(), arrived.verifier},
                        [this](const auto& refusal) { answer_if_fresh(refusal); }) &&
-           secure(bytes);
+           secure_all(bases.blobs);
   }
 
   void refuse_conflict(const match_metadata& match) {
@@ -80,7 +86,7 @@ class published_segment final : public numbered_upload {
   published_segment(const publishing_context& context, std::string name, std::uint64_t number, millis time_ms,
                     std::string bytes, arrived_parts arrived)
       : numbered_upload(context, std::move(name), number, time_ms),
-        base_(blob::of(std::move(bytes))),
+        bases_(uploaded_bases::of(std::move(bytes), arrived.planned)),
         arrived_(std::move(arrived)) {}
 
  private:
@@ -92,11 +98,12 @@ class published_segment final : public numbered_upload {
       if (head.open().time_ms() != time_ms() || !close_open(match, base_, arrived_)) {
         refuse_conflict(match);
       }
-    } else if (may_begin(match) && is_fit_and_secure(match, base_, arrived_)) {
+    } else if (may_begin(match) && is_fit_and_secure(match, bases_, arrived_)) {
       segment_facts segment{.hash = base_.hash,
-                            .bytes = base_.bytes->size(),
+                            .bytes = usual_size(*base_.bytes),
                             .place = place_published(head, *base_.bytes, time_ms()),
-                            .parts = describe_parts(head, *base_.bytes, arrived_.planned)};
+                            .parts = describe_parts(head, *base_.bytes, arrived_.planned),
+                            .further_bases = bases_.further};
       segment.planned_parts = segment.parts.empty() ? 0 : arrived_.planned;
       seal(match, head, segment);
     }
@@ -126,7 +133,8 @@ class published_segment final : public numbered_upload {
     }
   }
 
-  blob base_;
+  uploaded_bases bases_;
+  blob base_ = bases_.usual();
   arrived_parts arrived_;
 };
 
@@ -149,12 +157,14 @@ class published_part final : public numbered_upload {
       }
     } else if (arrived_.parts.size() > 1) {
       refuse_conflict(match);
-    } else if (may_begin(match) && is_fit_and_secure(match, part, arrived_)) {
+    } else if (const auto bases = uploaded_bases::in_parts(part);
+               may_begin(match) && is_fit_and_secure(match, bases, arrived_)) {
       seal(match, head,
            {.place = place_published(head, *part.bytes, time_ms()),
             .parts = {describe_part(head, *part.bytes, 0, arrived_.planned)},
             .planned_parts = arrived_.planned,
-            .opens = true});
+            .opens = true,
+            .further_bases = bases.further});
     }
   }
 

@@ -2,6 +2,7 @@
 // encrypt it.
 #include "origin/ingest/seals/sealing.h"
 #include "origin/ingest/seals/video_checks.h"
+#include "pixels/further_bases.h"
 #include "util/log.h"
 
 namespace touchline::origin {
@@ -9,6 +10,9 @@ namespace {
 
 publish_result verify(const std::string& init, const std::string& base, bool multiplex,
                       std::shared_ptr<band_verifier> verifier) {
+  if (const auto refusal = pixels::check_further_bases(base, multiplex)) {
+    return {422, *refusal};
+  }
   try {
     if (multiplex && !verifier) {
       verifier = std::make_shared<band_verifier>();

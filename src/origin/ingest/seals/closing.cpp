@@ -3,6 +3,7 @@
 #include "media/parts.h"
 #include "origin/encoder/parts.h"
 #include "origin/encoder/staging.h"
+#include "origin/ingest/seals/uploaded_bases.h"
 #include "util/bytes.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -130,7 +131,7 @@ transaction closing::close_as(const match_metadata& match, const blob& base, std
                               ended_by ender) const {
   video_head head = match.video();
   segment_facts segment{.hash = base.hash,
-                        .bytes = base.bytes->size(),
+                        .bytes = usual_size(*base.bytes),
                         .place = place_published(head, *base.bytes, head.open().time_ms()),
                         .parts = std::move(parts),
                         .planned_parts = head.open().planned_parts(),

@@ -84,6 +84,8 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_feed_seq(applied.feed_seq);
   sealed.set_figures(applied.figures);
   sealed.set_base_hash(facts.segment.hash);
+  *sealed.mutable_further_bases() =
+      head.has_open() ? head.open().further_bases() : facts.segment.further_bases;
   sealed.set_init_hash(head.init().hash());
   sealed.set_sealed_ms(facts.now_ms);
   sealed.set_duration_ms(

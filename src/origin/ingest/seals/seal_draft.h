@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "model/further_bases.h"
 #include "origin/ingest/seals/bridging.h"
 #include "origin/metadata/apply_events.h"
 #include "packages/delivery_so_far.h"
@@ -20,7 +21,8 @@ struct segment_facts {
   std::vector<model::part> parts;
   std::uint32_t planned_parts = 0;
   bool closed_short = false;
-  bool opens = false;  // more parts are to come, so there is no base yet
+  bool opens = false;                      // more parts are to come, so there is no base yet
+  model::further_base_list further_bases;  // of track 0
 };
 
 struct seal_facts {

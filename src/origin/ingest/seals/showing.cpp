@@ -2,6 +2,7 @@
 
 #include "origin/ingest/seals/marking.h"
 #include "overlay/input/sponsors.h"
+#include "overlay/pictures.h"
 #include "overlay/state.pb.h"
 #include "packages/met_goals.h"
 #include "packages/steering.h"
@@ -94,6 +95,7 @@ void fix_showing(const match_metadata& match, const seal_facts& facts, video_hea
                  model::seal& sealed) {
   if (head.has_open()) {
     sealed.set_mark_key(head.open().mark_key());
+    sealed.set_moment(head.open().moment());
     *sealed.mutable_rotations() = head.open().rotations();
     return;
   }
@@ -101,6 +103,7 @@ void fix_showing(const match_metadata& match, const seal_facts& facts, video_hea
   sealed.set_mark_key(take_mark_key(head, segment_ms));
   overlay::match_state figures;
   figures.ParseFromString(sealed.figures());
+  sealed.set_moment(overlay::has_news(figures));
   const auto played_ms = static_cast<millis>(head.previous().played_ms() + head.previous().duration_ms());
   note_period(head, figures, played_ms);
   const std::vector<millis> lengths = recent_lengths(match, facts);

@@ -137,6 +137,7 @@ bool encoder_request::seal_if_due(const match_metadata& match, head_draft draft,
   }
   sign(head, sealed(201, head.next()));
   segment_facts segment{due->segment.hash(), due->segment.size(), place, due->tracks.tracks};
+  segment.further_bases = due->segment.further_bases();
   if (const std::uint32_t planned = due->segment.planned_parts();
       planned != 0 && encoder::is_one_stream(state)) {
     const shared_bytes bytes = bytes_of({segment.hash, known.bytes});
@@ -204,7 +205,14 @@ bool encoder_request::secure_parts(std::string_view bytes, std::uint32_t planned
 bool encoder_request::secure_media(encoder::due_segment& due) {
   encoder::track_set& set = due.tracks;
   std::vector<blob> made;
+  // A further base has the timestamps of its usual one, so it is left out where those are changed.
+  if (set.late_starts.front() != 0) {
+    due.segment.clear_further_bases();
+  }
   for (std::size_t id = 0; id < set.tracks.size(); ++id) {
+    if (set.late_starts[id] != 0) {
+      set.tracks[id].mutable_media()->clear_further_bases();
+    }
     for (std::string& hash : *set.tracks[id].mutable_media()->mutable_hashes()) {
       if (!add_late_start(hash, set.late_starts[id], made)) {
         return false;

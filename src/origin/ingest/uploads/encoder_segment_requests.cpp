@@ -8,6 +8,7 @@
 #include "origin/encoder/parts.h"
 #include "origin/encoder/runs.h"
 #include "origin/encoder/twins.h"
+#include "origin/ingest/seals/uploaded_bases.h"
 #include "origin/ingest/uploads/encoder_request.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "pixels/verification.h"
@@ -46,15 +47,17 @@ bool starts_with_key_frames(std::string_view part) {
 /// Brings a segment, or as much of one as has come.
 class media_upload : public encoder_request {
  public:
-  media_upload(const publishing_context& context, std::string name, const segment_label& label, blob bytes,
-               arrived_parts arrived)
+  media_upload(const publishing_context& context, std::string name, const segment_label& label,
+               uploaded_bases bases, arrived_parts arrived)
       : encoder_request(context, std::move(name), label.path),
-        base_(std::move(bytes)),
+        bases_(std::move(bases)),
         arrived_(std::move(arrived)),
         left_out_(label.left_out),
         init_path_(label.init_name.empty() ? ""
                                            : std::string(encoder::folder_of(label.path)) + label.init_name),
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
+    segment_.set_size(static_cast<std::uint32_t>(usual_size(*base_.bytes)));
+    *segment_.mutable_further_bases() = bases_.further;
     segment_.set_id(signature());
     segment_.set_path(label.path);
     segment_.set_target_duration_s(label.target_duration_s);
@@ -85,6 +88,7 @@ class media_upload : public encoder_request {
 
  protected:
   [[nodiscard]] const blob& base() const { return base_; }
+  [[nodiscard]] const uploaded_bases& bases() const { return bases_; }
   [[nodiscard]] const arrived_parts& arrived() const { return arrived_; }
   [[nodiscard]] const staged_segment& segment() const { return segment_; }
 
@@ -150,7 +154,7 @@ class media_upload : public encoder_request {
   /// Both are slow, so they are begun together.
   bool fits_and_is_secure(const match_metadata& match, encoder_state& state) {
     const bool fits = fits_its_run(match, state);
-    return !answered() && secure(base_) && fits;
+    return !answered() && secure_all(bases_.blobs) && fits;
   }
 
   /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due,
@@ -169,7 +173,8 @@ class media_upload : public encoder_request {
   }
 
  private:
-  blob base_;
+  uploaded_bases bases_;
+  blob base_ = bases_.usual();
   arrived_parts arrived_;
   std::set<std::string> left_out_;
   std::string init_path_;
@@ -215,6 +220,8 @@ class segment_upload final : public media_upload {
                                       ? pixels::check_slices(*base().bytes)
                                       : std::nullopt) {
       answer({422, *unfit});
+    } else if (const auto& refusal = bases().refusal) {
+      answer({422, *refusal});
     } else if (segment().first_sequence() > 1 && encoder::is_known_part(stored, segment())) {
       answer_if_fresh(refusal_for(drop_cause::part));  // which spares a write for each
     } else {
@@ -230,7 +237,7 @@ class segment_upload final : public media_upload {
       return;
     }
     if (lacks_named_init(match.video().encoders())) {  // which may be ahead of it
-      secure(base());
+      secure_all(bases().blobs);
       return;
     }
     head_draft draft{match.video()};
@@ -241,7 +248,7 @@ class segment_upload final : public media_upload {
         (own->in_order() || (run->has_sealed() && encoder::in_active_ladder(state, *run)))) {
       fits_and_is_secure(match, state);
     } else if (own != nullptr) {  // its init may be ahead of it
-      secure(base());
+      secure_all(bases().blobs);
     }
   }
 
@@ -403,7 +410,8 @@ class part_upload final : public media_upload {
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<segment_upload>(at.context(), std::move(name), label, blob::of(std::move(bytes)),
+  uploaded_bases bases = uploaded_bases::of(std::move(bytes), arrived.planned);
+  return {std::make_shared<segment_upload>(at.context(), std::move(name), label, std::move(bases),
                                            std::move(arrived)),
           lane::video, size, encoder_timeout_ms};
 }
@@ -411,7 +419,7 @@ submission upload_segment(const publish_queue& at, std::string name, const segme
 submission upload_part(const publish_queue& at, std::string name, const segment_label& label,
                        arrived_parts arrived) {
   const std::size_t size = arrived.parts.back().bytes->size();
-  blob so_far = arrived.joined();
+  uploaded_bases so_far = uploaded_bases::in_parts(arrived.joined());
   return {std::make_shared<part_upload>(at.context(), std::move(name), label, std::move(so_far),
                                         std::move(arrived)),
           lane::video, size, encoder_timeout_ms};
