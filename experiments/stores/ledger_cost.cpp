@@ -27,7 +27,7 @@ struct workload {
 
 struct viewer {
   session_claims session;
-  sessions::edge_sessions* at = nullptr;
+  sessions::loop_sessions* at = nullptr;
   node_id machine = 0;
   sessions::lease_id lease = 0;
 };
@@ -41,7 +41,7 @@ std::vector<std::vector<viewer>> place_viewers(sim_cluster& cluster, const workl
     const cluster::shard_entry& entry = cluster.map().shards(shard);
     viewer placed{{.session = {static_cast<shard_id>(shard), 0, world.random()}, .match = 1}};
     placed.machine = entry.replicas(world.chance(load.displaced_share) ? 1 : 0);
-    placed.at = cluster[placed.machine].edge.get();
+    placed.at = cluster[placed.machine].edge;
     placed.lease = placed.at->attach(placed.session, true);
     slices[world.between(0, world.chance(load.straggler_share) ? std::ssize(slices) - 1 : 6)].push_back(
         placed);

@@ -12,7 +12,6 @@
 #include "edge/viewer_server.h"
 #include "feed/subscriber/edge_feed.h"
 #include "io/loop_threads.h"
-#include "manifest/targets.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "util/bytes.h"
@@ -35,16 +34,11 @@ class node final {
         operators_(context.loop, context.loop, std::bind_front(&node::serve_operator, this)),
         feed_(feed::make_edge_feed(context)),
         witness_(context, *feed_),
-        session_store_(sessions::make_edge_sessions(
-            context, *feed_,
-            [this](match_id id) {
-              const feed::match* match = feed_->find(id);
-              return match != nullptr ? &match->as_ended() : nullptr;
-            },
-            [this](match_id id) {
-              const feed::match* match = feed_->find(id);
-              return match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms;
-            })),
+        session_store_(sessions::make_edge_sessions(context, *feed_,
+                                                    [this](match_id id) {
+                                                      const feed::match* match = feed_->find(id);
+                                                      return match != nullptr ? &match->as_ended() : nullptr;
+                                                    })),
         monitor_(context.loop, context.loop),
         status_(
             context.loop, *feed_, context.view, context.settings.secrets, [this] { return figures(); },

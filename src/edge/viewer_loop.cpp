@@ -3,8 +3,10 @@
 #include "admin/routes.h"
 #include "edge/delivery/viewer_census.h"
 #include "edge/routes/match_lookup.h"
+#include "manifest/targets.h"
+#include "model/deliveries.h"
 #include "model/session_text.h"
-#include "sessions/edge_metrics.h"
+#include "util/bytes.h"
 
 namespace touchline::edge {
 namespace {
@@ -23,6 +25,19 @@ std::string_view token_in(std::string_view target) {
   return target.substr(0, target.find('/'));
 }
 
+sessions::loop_context store_context(loop_index place, util::scheduler& clock, util::mailbox& inbox,
+                                     mirror& known) {
+  const auto counts_deliveries = [&known](match_id id) {
+    const feed::match* match = known.find(id);
+    return match == nullptr || model::counts_deliveries(match->as_ended().choices());
+  };
+  const auto segment_ms = [&known](match_id id) {
+    const feed::match* match = known.find(id);
+    return match != nullptr ? manifest::usual_segment_ms(*match) : segment_period_ms;
+  };
+  return {clock, inbox, known.view(), known.time(), util::random_u64(), place, counts_deliveries, segment_ms};
+}
+
 }  // namespace
 
 std::optional<std::size_t> loop_for_target(std::string_view target, std::uint32_t loops) {
@@ -35,7 +50,7 @@ viewer_loop::viewer_loop(const control_parts& control, loop_index place, util::s
     : mirror_(known),
       signer_(known.secrets().session_keys),
       access_log_(clock, signer_, control.settings.access_log_one_in),
-      store_(control.sessions),
+      store_(sessions::make_loop_sessions(store_context(place, clock, inbox, known), control.sessions)),
       core_({.control = control.core,
              .loop = place,
              .clock = clock,
@@ -43,7 +58,7 @@ viewer_loop::viewer_loop(const control_parts& control, loop_index place, util::s
              .view = known.view(),
              .feed = known,
              .outage = known,
-             .sessions = store_,
+             .sessions = *store_,
              .time = known.time(),
              .signer = signer_,
              .link = link,
@@ -121,7 +136,7 @@ loop_figures viewer_loop::figures() const {
           .joins = joins_.joins(),
           .joins_refused = joins_.joins_refused(),
           .lingering = router_.lingering(),
-          .holds_deliveries = sessions::metrics().pending_deliveries.Value() > 0,
+          .holds_deliveries = store_->holds_deliveries(),
           .waits = waits_,
           .census = take_census(edge_.viewers, mirror_, edge_.clock.now_ms()),
           .shared = edge_.screens.report(),

@@ -12,7 +12,7 @@
 #include "edge/monitoring/loop_figures.h"
 #include "edge/routes/router.h"
 #include "http/posted_requests.h"
-#include "sessions/edge_sessions.h"
+#include "sessions/loop_sessions.h"
 
 namespace touchline::edge {
 
@@ -45,7 +45,7 @@ class viewer_loop {
   /// For each of those sessions that this loop has served, how its playback went.
   [[nodiscard]] util::json playback_of(const std::vector<std::string>& sessions) const;
   /// The process is about to end. True if beacons wait for deliveries to be stored.
-  bool hurry_deliveries() { return store_.hurry_deliveries(); }
+  bool hurry_deliveries() { return store_->hurry_deliveries(); }
 
  private:
   bool refused_for_old_keys(const http::request& request, const http::response_handle& reply) const;
@@ -56,7 +56,7 @@ class viewer_loop {
   auth::credentials signer_;
   access_log access_log_;
   admin::wait_histogram waits_;
-  sessions::edge_sessions& store_;
+  std::unique_ptr<sessions::loop_sessions> store_;
   delivery_core core_;
   const edge_context& edge_ = core_.context();
   playlist_handler playlists_{edge_};

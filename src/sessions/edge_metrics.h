@@ -21,8 +21,8 @@ struct edge_metrics {
   prometheus::Counter& late_changes = dropped_changes("late");
   prometheus::Counter& superseded_changes = dropped_changes("superseded");
   prometheus::Gauge& pending_deliveries =
-      util::gauge("touchline_ledger_pending_deliveries",
-                  "Writes for `delivered` that this machine has yet to store. A drain waits for 0.");
+      util::summed_gauge("touchline_ledger_pending_deliveries",
+                         "Writes for `delivered` that this machine has yet to store. A drain waits for 0.");
 
   prometheus::Gauge& open_partitions =
       util::gauge("touchline_ledger_open_books", "Partitions (one match of one shard) held in memory.");
@@ -49,7 +49,7 @@ struct edge_metrics {
 };
 
 inline edge_metrics& metrics() {
-  static edge_metrics all;
+  thread_local edge_metrics all;
   return all;
 }
 

@@ -6,8 +6,10 @@
 #include "cluster/map_view.h"
 #include "cluster/peer_set.h"
 #include "cluster/saved_revocations.h"
+#include "model/session_loop.h"
 #include "model/types.h"
 #include "rpc/transport.h"
+#include "util/mailbox.h"
 #include "util/scheduler.h"
 
 namespace touchline::sessions {
@@ -23,12 +25,22 @@ struct session_context {
   /// The highest match id that the feed has named. Edges only.
   std::function<match_id()> highest_match = [] { return match_id{0}; };
   cluster::revocation_storage revocations;
-  /// False only if the match is known not to have its overlay in the picture. Edges only.
-  std::function<bool(match_id)> counts_deliveries = [](match_id) { return false; };
-  /// How long the match's segments are at present. It is never 0. Edges only.
-  std::function<millis(match_id)> segment_ms = [](match_id) { return segment_period_ms; };
   /// A network of up to this many nodes has no gateways.
   std::size_t all_peers_up_to = cluster::peer_set::small_network;
+};
+
+/// The same for one of an edge's viewer loops. Each of these is that loop's own.
+struct loop_context {
+  util::scheduler& clock;
+  util::mailbox& inbox;
+  cluster::map_view& view;
+  const cluster::cluster_clock& time;
+  std::uint64_t random = 0;  // drawn afresh for each loop, at each start
+  loop_index loop;
+  /// False only if the match is known not to have its overlay in the picture.
+  std::function<bool(match_id)> counts_deliveries = [](match_id) { return false; };
+  /// How long the match's segments are at present. It is never 0.
+  std::function<millis(match_id)> segment_ms = [](match_id) { return segment_period_ms; };
 };
 
 struct storage_limits {

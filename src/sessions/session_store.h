@@ -8,7 +8,6 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/keepalive_cargo.h"
 #include "model/ad_decision.h"
 #include "model/impression.h"
 #include "model/stretches.h"
@@ -140,9 +139,6 @@ struct sharing {
 class session_store {
  public:
   virtual ~session_store() = default;
-
-  /// Its messages to the fallbacks, which can ride on keepalives.
-  virtual cluster::keepalive_cargo* cargo() { return nullptr; }
 
   /// Starts keeping the session's preferences fresh. `just_joined` says that its URL has not been given out
   /// yet, so the first preferences hold without asking anyone. Otherwise, or if they have yet to hear

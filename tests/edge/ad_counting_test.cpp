@@ -5,7 +5,7 @@
 #include "ads/pod.h"
 #include "ads/tracking.h"
 #include "edge/match_with_ads.h"
-#include "sessions/edge_sessions.h"
+#include "sessions/loop_sessions.h"
 #include "support/seeds.h"
 
 namespace touchline::testing {
@@ -71,9 +71,8 @@ struct ad_watcher : match_with_ads {
   }
   ad_counts deliveries(node_id at) {
     std::optional<sessions::delivery_totals> found;
-    dynamic_cast<sessions::edge_sessions&>(cluster.edges[at].core.context().sessions)
-        .impressions()
-        .deliveries_of(simulated_cluster::match, [&found](auto given) { found = std::move(given); });
+    cluster.edges[at].real_sessions().impressions().deliveries_of(
+        simulated_cluster::match, [&found](auto given) { found = std::move(given); });
     cluster.world.run_until([&] { return found.has_value(); }, 10'000);
     return named_counts(advertising(), found.value().by_sponsor);
   }
@@ -311,7 +310,7 @@ TEST_F(served_break, one_that_is_ended_early_has_no_beacons_for_the_next_breaks_
 
 TEST_F(served_break, an_edge_that_is_told_to_stop_leaves_no_beacon_unsent_and_no_hole) {
   const auto hurry = [this](node_id at) {
-    return dynamic_cast<sessions::edge_sessions&>(cluster.edges[at].core.context().sessions)
+    return dynamic_cast<sessions::loop_sessions&>(cluster.edges[at].core.context().sessions)
         .hurry_deliveries();
   };
   cluster.world.run_for(ad_segments * segment_period_ms);

@@ -6,8 +6,8 @@
 
 #include "edge/delivery/delivery_core.h"
 #include "feed/subscriber/feed_subscriber.h"
-#include "sessions/edge_sessions.h"
 #include "sessions/fake_disk.h"
+#include "sessions/loop_sessions.h"
 #include "support/fake_mailbox.h"
 #include "support/fake_rendering.h"
 #include "support/simulated_socket.h"
@@ -165,10 +165,14 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                        ? std::make_unique<feed::feed_subscriber>(host, peers_, view, time_, world.random())
                        : nullptr),
         gossip_(real_feed_ ? static_cast<cluster::gossip&>(*real_feed_) : *this),
+        store_seed_(around_.disk == nullptr ? 0 : world.random()),
         real_sessions_(around_.disk == nullptr ? nullptr
                                                : sessions::make_edge_sessions(
-                                                     {host, peers_, view, time_, world.random()}, gossip_,
+                                                     {host, peers_, view, time_, store_seed_}, inbox, gossip_,
                                                      std::make_unique<fake_disk>(world, id, *around_.disk))),
+        real_leases_(real_sessions_ ? sessions::make_loop_sessions({host, inbox, view, time_, store_seed_},
+                                                                   *real_sessions_)
+                                    : nullptr),
         control({.clock = host,
                  .inbox = inbox,
                  .peers = peers_,
@@ -188,7 +192,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
               .view = view,
               .feed = follower(),
               .outage = outage(),
-              .sessions = real_sessions_ ? static_cast<sessions::session_store&>(*real_sessions_) : sessions,
+              .sessions = real_leases_ ? static_cast<sessions::session_store&>(*real_leases_) : sessions,
               .time = time_,
               .signer = signer,
               .link = *this,
@@ -417,7 +421,9 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   congestion::send_window window_{host};
   std::unique_ptr<feed::feed_subscriber> real_feed_;
   cluster::gossip& gossip_;
+  std::uint64_t store_seed_;
   std::unique_ptr<sessions::edge_sessions> real_sessions_;
+  std::unique_ptr<sessions::loop_sessions> real_leases_;
 
  public:
   edge::control_core control;

@@ -16,8 +16,11 @@ class whole_edge final : public simulated_node, edge::viewer_link {
       : host_(world[context.settings.self]),
         inbox_(world, host_, 0),
         feed_(host_, host_, context.view, context.time, world.random()),
-        store_(sessions::make_edge_sessions({host_, host_, context.view, context.time, world.random()}, feed_,
+        store_(sessions::make_edge_sessions({host_, host_, context.view, context.time, world.random()},
+                                            inbox_, feed_,
                                             std::make_unique<fake_disk>(world, context.settings.self, disk))),
+        leases_(sessions::make_loop_sessions({host_, inbox_, context.view, context.time, world.random()},
+                                             *store_)),
         signer_(context.settings.secrets.session_keys),
         status_(host_, feed_, context.view, context.settings.secrets,
                 [this] { return admin::edge_figures{.current = feed_.current(), .healthy = healthy()}; }),
@@ -39,7 +42,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
                .view = context.view,
                .feed = feed_,
                .outage = feed_,
-               .sessions = *store_,
+               .sessions = *leases_,
                .time = context.time,
                .signer = signer_,
                .link = *this}),
@@ -73,6 +76,7 @@ class whole_edge final : public simulated_node, edge::viewer_link {
   congestion::send_window window_{host_};
   feed::feed_subscriber feed_;
   std::unique_ptr<sessions::edge_sessions> store_;
+  std::unique_ptr<sessions::loop_sessions> leases_;
   auth::credentials signer_;
   admin::edge_status status_;
   render::metadata_compositor compositor_;

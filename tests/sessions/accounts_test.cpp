@@ -98,7 +98,7 @@ TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
   };
   const auto stretches = [&](sessions::bill_id bill) {
     return await<std::optional<stretch_table>>(
-        [&](const auto& done) { at(outsider()).impressions().stretches_of(match, bill, done); });
+        [&](const auto& done) { cluster[outsider()].accounts().stretches_of(match, bill, done); });
   };
   constexpr std::uint64_t others = 12'000;  // several pages
   for (std::uint64_t index = 0; index < others; ++index) {
@@ -187,22 +187,25 @@ TEST_F(Accounts, WhenMostDisksAreLostBeforeAnythingWasCountedEveryNodeSaysSo) {
   origin(1).set_played({match + 1});
   restart_edges();
   world.run_for(40'000);
-  EXPECT_TRUE(at(home).impressions().totals_of(match + 1).has_value()) << "it began after the loss";
+  EXPECT_TRUE(cluster[home].accounts().totals_of(match + 1).has_value()) << "it began after the loss";
   lose_most_disks(match + 1);
-  EXPECT_FALSE(at(home).impressions().totals_of(match + 1).has_value());
+  EXPECT_FALSE(cluster[home].accounts().totals_of(match + 1).has_value());
 }
 
 TEST_F(Accounts, AMatchThatBeginsOnceEveryEdgeIsReadyAfterALossHasTotals) {
   wipe_every_replica();
-  ASSERT_LT(
-      world.run_until(
-          [&] { return std::ranges::all_of(replicas, [&](node_id id) { return at(id).ready(); }); }, 20'000),
-      20'000);
+  ASSERT_LT(world.run_until(
+                [&] {
+                  return std::ranges::all_of(replicas,
+                                             [&](node_id id) { return cluster[id].control->ready(); });
+                },
+                20'000),
+            20'000);
   origin(0).set_played({match});
   origin(1).set_played({match});
   ASSERT_TRUE(record(home, {5, 0, 0}));
   world.run_for(10'000);
-  EXPECT_EQ(at(home).impressions().lost(match, std::nullopt), std::nullopt);
+  EXPECT_EQ(cluster[home].accounts().lost(match, std::nullopt), std::nullopt);
   EXPECT_EQ(totals(home), counts{1});
 }
 
@@ -240,7 +243,7 @@ TEST_F(Accounts, AFirstDeliveryThatIsLostWithItsEdgeIsNotReadAsNone) {
   restart(home);
   world.run_for(15'000);
   const auto counted = await<std::optional<sessions::delivery_totals>>([&](const auto& done) {
-                         at(home).impressions().deliveries_of(match, done);
+                         cluster[home].accounts().deliveries_of(match, done);
                        }).value();
   EXPECT_TRUE(counted.incomplete || counted.by_sponsor == counts{1});
 }
@@ -248,7 +251,7 @@ TEST_F(Accounts, AFirstDeliveryThatIsLostWithItsEdgeIsNotReadAsNone) {
 TEST_F(Accounts, DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt) {
   const auto deliveries = [&] {
     const auto counted = await<std::optional<sessions::delivery_totals>>([&](const auto& done) {
-                           at(outsider()).impressions().deliveries_of(match, done);
+                           cluster[outsider()].accounts().deliveries_of(match, done);
                          }).value();
     return std::pair(counted.by_sponsor, counted.incomplete);
   };
@@ -269,7 +272,7 @@ TEST_F(Accounts, DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt) {
   origin(0).set_final(match, await<sessions::totals>(
                                  [&](const auto& done) { writer = origin(0).write_bill(match, 1, done); }));
   world.run_for(2000);
-  EXPECT_TRUE(at(home).impressions().totals_of(match).value().delivered.incomplete);
+  EXPECT_TRUE(cluster[home].accounts().totals_of(match).value().delivered.incomplete);
 }
 
 TEST_F(Accounts, StretchesHoldWhatWasConfirmedThoughACutOffReplicaHoldsMore) {
@@ -337,7 +340,7 @@ TEST_F(Accounts, AnErasedMembersSessionsSoonLeaveEveryDisk) {
   world.run_for(500);
   ASSERT_GT(rows_that_name_the_session(), 0);
   ASSERT_EQ(await<std::optional<std::size_t>>(
-                [&](const auto& done) { at(home).impressions().erase_member(match, {1}, 7, 1, done); }),
+                [&](const auto& done) { cluster[home].accounts().erase_member(match, {1}, 7, 1, done); }),
             1);
   world.run_for(1000);
   EXPECT_EQ(rows_that_name_the_session(), 0);
@@ -353,7 +356,7 @@ TEST_F(Accounts, AProfileThatIsStoredAfterAnErasureNamesNobodyButALaterJoinDoes)
                   done);
             }).status,
             sessions::admission_status::admitted);
-  sessions::accounts& accounts = at(home).impressions();
+  sessions::accounts& accounts = cluster[home].accounts();
   ASSERT_EQ(await<std::optional<std::size_t>>(
                 [&](const auto& done) { accounts.erase_member(match, {1}, 7, 1, done); }),
             1);
@@ -372,7 +375,7 @@ TEST_F(Accounts, AProfileThatIsStoredAfterAnErasureNamesNobodyButALaterJoinDoes)
 }
 
 TEST_F(Accounts, APostedReceiptSaysWhoWatchedThoughTheEdgeThatSentTheVideoNeverDid) {
-  sessions::accounts& accounts = at(outsider()).impressions();
+  sessions::accounts& accounts = cluster[outsider()].accounts();
   viewer.member = 7;
   viewer.located = {{'S', 'E'}};
   viewer.first_choice.language = 2;
@@ -399,7 +402,7 @@ TEST_F(Accounts, APostedReceiptSaysWhoWatchedThoughTheEdgeThatSentTheVideoNeverD
 
 TEST_F(Accounts, AConfirmedRevocationIsInTheMapThoughItsNodeDiesAtOnce) {
   ASSERT_TRUE(
-      await<bool>([&](const auto& done) { at(home).impressions().revoke(match, viewer.session, done); }));
+      await<bool>([&](const auto& done) { cluster[home].accounts().revoke(match, viewer.session, done); }));
   restart(home);
   world.run_for(3000);
   EXPECT_TRUE(cluster::is_revoked(*cluster[outsider()].view, cluster::revocation_of(match, viewer.session)));
@@ -442,7 +445,7 @@ TEST_F(Accounts, ASessionThatIsRevokedAtADrainedEdgeIsListed) {
   ASSERT_LT(world.run_until([&] { return sessions::handed_over(cluster.map(), home); }, 30'000), 30'000);
   world.run_for(5000);
   ASSERT_TRUE(
-      await<bool>([&](const auto& done) { at(home).impressions().revoke(match, viewer.session, done); }));
+      await<bool>([&](const auto& done) { cluster[home].accounts().revoke(match, viewer.session, done); }));
   world.run_for(3000);
   EXPECT_TRUE(cluster::is_revoked(cluster::map_view(home, cluster.map()),
                                   cluster::revocation_of(match, viewer.session)));
@@ -509,7 +512,7 @@ TEST_F(Accounts, ADeletedMatchLeavesEveryDiskEvenOneThatWasDownAndIsNoLoss) {
     }
   }
   EXPECT_EQ(cluster.map().losses_size(), 0);
-  EXPECT_EQ(at(home).impressions().totals_of(other.match).value().by_sponsor, counts{1});
+  EXPECT_EQ(cluster[home].accounts().totals_of(other.match).value().by_sponsor, counts{1});
 }
 
 TEST_F(Accounts, DeletingAnOldMatchLeavesEveryOtherMatchDatedAndTheDeletedOneWithoutTotals) {

@@ -48,7 +48,7 @@ void fault_injector::watch_healing() {
     const sim_cluster::machine& machine = cluster_[id];
     const bool well = !held_.contains(id) && cluster_.running(id) && !machine.media.damaged &&
                       machine.view->map().epoch() + 2 >= cluster_.map().epoch() &&
-                      (!machine.edge || machine.edge->ready()) && cluster_.whole();
+                      (!machine.control || machine.control->ready()) && cluster_.whole();
     unwell_ms = well ? unwell_ms : world_.now_ms();
   }
   std::erase_if(healing_,

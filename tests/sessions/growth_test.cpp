@@ -49,7 +49,7 @@ class audience {
     if (!cluster_.running(replica(joining, 0))) {
       return;
     }
-    sessions::edge_sessions& edge = *cluster_[replica(joining, 0)].edge;
+    sessions::loop_sessions& edge = *cluster_[replica(joining, 0)].edge;
     edge.attach(sessions_.emplace_back(joining), true);
     edge.admit({.match = growing_match,
                 .member = joining.member,

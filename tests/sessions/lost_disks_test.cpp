@@ -45,14 +45,14 @@ class LostDisks : public simulated_shard {
     cluster[home].media.stored = disk;
     cluster[home].media.latency_ms = 200;
     start_replicas();
-    ASSERT_LT(world.run_until([&] { return at(home).ready(); }, 20'000), 20'000);
+    ASSERT_LT(world.run_until([&] { return cluster[home].control->ready(); }, 20'000), 20'000);
     kill_replicas();
     cluster[replicas[1]].media.stored.clear();
     cluster[replicas[2]].media.stored.clear();
     start_replicas();
     world.run_for(10'000);
   }
-  std::optional<std::uint64_t> lost() { return at(outsider()).impressions().lost(match, 0); }
+  std::optional<std::uint64_t> lost() { return cluster[outsider()].accounts().lost(match, 0); }
 };
 
 TEST_F(LostDisks, AnEmptiedEdgeCanBeReliedOnAsSoonAsItIsReady) {
@@ -82,7 +82,7 @@ TEST_F(LostDisks, CorruptionOfMostDisksIsReportedThoughTheirEdgesStopAsTheyFindI
   start_replicas();
   world.run_for(10'000);
   EXPECT_EQ(lost(), 0);
-  EXPECT_FALSE(at(outsider()).impressions().totals_of(match).has_value());
+  EXPECT_FALSE(cluster[outsider()].accounts().totals_of(match).has_value());
 }
 
 TEST_F(LostDisks, ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted) {
@@ -102,7 +102,7 @@ TEST_F(LostDisks, ARollbackOfMostDisksIsReportedThoughNothingHadBeenCounted) {
   start_replicas();
   world.run_for(10'000);
   EXPECT_EQ(lost(), 0);
-  EXPECT_FALSE(at(outsider()).impressions().totals_of(match).has_value());
+  EXPECT_FALSE(cluster[outsider()].accounts().totals_of(match).has_value());
   EXPECT_FALSE(read(home).has_value());
 }
 
@@ -220,7 +220,7 @@ TEST_F(LateWitness, KnownIssueARollbackGoesUnnoticedIfOneEdgeHearsItLate) {
 TEST_F(LateWitness, KnownIssueARollbackGoesUnnoticedIfTheOthersRecoveredWithoutOneOfItsDisks) {
   absent = replicas[2];
   roll_back(3, true, [this] {
-    ASSERT_LT(world.run_until([this] { return at(home).ready(); }, 30'000), 30'000);
+    ASSERT_LT(world.run_until([this] { return cluster[home].control->ready(); }, 30'000), 30'000);
     cluster.start(replicas[2]);
     world.run_for(8000);
   });
@@ -377,11 +377,11 @@ TEST_F(LostDisks, CorruptionThatABackupFindsIsMendedWithoutWaitingForAWrite) {
   world.run_for(5000);
   corrupt_records(replicas[0]);
   const auto copied =
-      await<store::outcome>([&](const auto& done) { at(replicas[0]).copy_disk("copy", done); });
+      await<store::outcome>([&](const auto& done) { cluster[replicas[0]].control->copy_disk("copy", done); });
   EXPECT_EQ(copied.state, store::health::damaged);
-  EXPECT_FALSE(at(replicas[0]).ready());
+  EXPECT_FALSE(cluster[replicas[0]].control->ready());
   world.run_for(5000);
-  EXPECT_TRUE(at(replicas[0]).ready());
+  EXPECT_TRUE(cluster[replicas[0]].control->ready());
   EXPECT_FALSE(cluster[replicas[0]].media.stored.contains(store::damage_key));
   EXPECT_EQ(totals(outsider()), counts{1});
 }

@@ -202,7 +202,7 @@ TEST_F(MemberLimitWithRewinding, SteadyPlayIsAnnouncedAheadSoThatNoReceiptWaitsF
     world.heal();
     world.run_for(10'000);
     const auto runs = await<std::optional<std::vector<sessions::impression_run>>>([&](const auto& done) {
-                        at(home).impressions().runs_of(match, {}, first.session, done);
+                        cluster[home].accounts().runs_of(match, {}, first.session, done);
                       }).value();
     EXPECT_EQ(runs.at(0).last, last);
   }
@@ -236,7 +236,7 @@ TEST_F(MemberLimitWithRewinding, AnErasureForgetsWhatWasWatched) {
   earn(rejoin(), {35});
   rejoin();
   ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
-    at(home).impressions().erase_member(match, {0}, member, world[home].wall_ms(), done);
+    cluster[home].accounts().erase_member(match, {0}, member, world[home].wall_ms(), done);
   }));
   EXPECT_THAT(forgone_by(rejoin()), ::testing::IsEmpty());
 }
@@ -475,7 +475,7 @@ TEST_F(MemberLimit, ASilentReplicaEarnsNothingOfABacklogThatTheSixthJoinMayEarn)
   world.heal();
   world.run_for(60'000);
   const auto runs = await<std::optional<std::vector<sessions::impression_run>>>([&](const auto& done) {
-                      at(home).impressions().runs_of(match, {}, oldest.session, done);
+                      cluster[home].accounts().runs_of(match, {}, oldest.session, done);
                     }).value();
   ASSERT_EQ(runs.size(), 1);
   EXPECT_EQ(std::pair(runs[0].first, runs[0].last), std::pair(newest - 1, newest - 1))
@@ -509,7 +509,7 @@ TEST_F(MemberLimit, ASixthJoinEarnsFromJustAfterWhatSilentReplicasHaveTaken) {
 
 TEST_F(MemberLimit, JoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
   ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
-    at(home).impressions().erase_member(match, {0}, member, world[home].wall_ms() + 600'000, done);
+    cluster[home].accounts().erase_member(match, {0}, member, world[home].wall_ms() + 600'000, done);
   }));
   int refused = 0;
   for (int joins = 0; joins < 40; ++joins) {
@@ -522,7 +522,7 @@ TEST_F(MemberLimit, JoinsKeepTheirOrderAfterAnErasureByClocksThatWereAhead) {
 
 TEST_F(MemberLimit, APhoneEndsNoTelevisionAfterAnErasureByClocksThatWereAhead) {
   ASSERT_TRUE(await<std::optional<std::size_t>>([&](const auto& done) {
-    at(home).impressions().erase_member(match, {0}, member, world[home].wall_ms() + 600'000, done);
+    cluster[home].accounts().erase_member(match, {0}, member, world[home].wall_ms() + 600'000, done);
   }));
   fill_the_limit();
   watch({0, 1, 2, 3}, 4);
@@ -544,7 +544,7 @@ TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {
     ASSERT_EQ(join(home, new_session()).status, admission_status::admitted);
     const sessions::admission_request early = request_for(home, new_session());
     const auto erase = [&](const sessions::erasure_callback& done) {
-      at(outsider()).impressions().erase_member(match, {0}, member, world[home].wall_ms(), done);
+      cluster[outsider()].accounts().erase_member(match, {0}, member, world[home].wall_ms(), done);
     };
     erase([](std::optional<std::size_t> ended) { EXPECT_TRUE(ended); });
     world.run_for(lead_ms);
@@ -559,7 +559,7 @@ TEST_F(MemberLimit, AJoinThatRacesAnErasureIsEndedByItOrByTheNext) {
 TEST_F(MemberLimit, AMemberWhoWasErasedWhileTheClocksWereAheadCanJoinAndBeErasedAgain) {
   const auto erase_at = [&](millis now_ms) {
     return await<std::optional<std::size_t>>(
-        [&](const auto& done) { at(home).impressions().erase_member(match, {0}, member, now_ms, done); });
+        [&](const auto& done) { cluster[home].accounts().erase_member(match, {0}, member, now_ms, done); });
   };
   ASSERT_EQ(erase_at(world[home].wall_ms() + 7'200'000), 0);
   fill_the_limit();

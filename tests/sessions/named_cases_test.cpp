@@ -94,11 +94,11 @@ TEST_F(NamedCase, AMachineRestartsEmptyWhileASiteIsDown) {
 
   // The one copy that is left is out of reach, so there is no answer, rather than an old one.
   world.run_for(3000);
-  EXPECT_FALSE(at(replicas[1]).ready());
+  EXPECT_FALSE(cluster[replicas[1]].control->ready());
   EXPECT_EQ(read(replicas[3]), std::nullopt);
 
   world.heal();
-  EXPECT_LT(world.run_until([&] { return at(replicas[1]).ready(); }, 2000), 2000);
+  EXPECT_LT(world.run_until([&] { return cluster[replicas[1]].control->ready(); }, 2000), 2000);
   cluster.kill(replicas[2]);
   EXPECT_EQ(read(replicas[3]), changed);
 }
@@ -218,7 +218,7 @@ TEST_F(NamedCase, AWipedReplicaCopiesALargeShardInPages) {
     return true;
   };
   cluster.start(home);
-  EXPECT_LT(world.run_until([&] { return at(home).ready(); }, 5000), 5000);
+  EXPECT_LT(world.run_until([&] { return cluster[home].control->ready(); }, 5000), 5000);
   EXPECT_LT(copied_bytes, 2 * 40'000 * 18);  // about once, though four replicas have it
   world.filter = nullptr;
 }
@@ -231,7 +231,7 @@ TEST(NamedCaseInSmallNetworks, TwoSitesReturnAfterRepairAndAsSoonAsTheyAreReadyT
     std::ranges::for_each(first, [&](node_id id) { cluster.kill(id); });
     cluster.world.run_for(40'000);
     std::ranges::for_each(first, [&](node_id id) { cluster.start(id); });
-    const auto ready = [&](node_id id) { return cluster[id].edge->ready() && cluster.whole(); };
+    const auto ready = [&](node_id id) { return cluster[id].control->ready() && cluster.whole(); };
     ASSERT_LT(cluster.world.run_until([&] { return std::ranges::all_of(first, ready); }, 30'000), 30'000);
 
     std::ranges::for_each(std::array{4, 5, 6, 7}, [&](node_id id) { cluster.kill(id); });

@@ -106,7 +106,7 @@ TEST(ShardRepair, AnUndrainBesideASilentSiteLeavesTheOthersReadyAndEnds) {
   cluster[0].wanted_state = cluster::active;
   for (int turn = 0; turn < 100; ++turn) {
     cluster.world.run_for(100);
-    ASSERT_TRUE(cluster[2].edge->ready());
+    ASSERT_TRUE(cluster[2].control->ready());
   }
   EXPECT_EQ(cluster.map().shards(0).replicas_size(), 5);
 }
@@ -143,7 +143,7 @@ TEST(ShardRepair, ANewcomerThatARepairLeftBehindStaysReadyAndItsShardsAreShort) 
   cluster.kill(0);
   ASSERT_TRUE(cluster.becomes([&] { return sessions::handed_over(cluster.map(), 0); }));
   cluster.world.run_for(2000);
-  EXPECT_TRUE(cluster[1].edge->ready());
+  EXPECT_TRUE(cluster[1].control->ready());
   EXPECT_FALSE(cluster.whole());
   cluster[1].media.full = false;
   EXPECT_TRUE(cluster.settles());
@@ -168,7 +168,7 @@ TEST(ShardRepair, AFirstStartGoesOnWithoutOneEdge) {
     planned_cluster cluster(1, 3, machines);
     cluster.kill(0);
     cluster.world.run_for(14'000);
-    EXPECT_TRUE(cluster[1].edge->ready());
+    EXPECT_TRUE(cluster[1].control->ready());
     EXPECT_EQ(cluster.refused_at(1), 0);
     EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
     cluster.start(0, true);

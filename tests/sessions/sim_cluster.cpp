@@ -44,7 +44,7 @@ std::vector<node_id> sim_cluster::site(site_id wanted) const {
 bool sim_cluster::settled() {
   const auto caught_up = [this](node_id id) {
     return !running(id) ||
-           (machines_[id].view->map().epoch() == map().epoch() && machines_[id].edge->ready());
+           (machines_[id].view->map().epoch() == map().epoch() && machines_[id].control->ready());
   };
   return std::ranges::all_of(edges_, caught_up) && whole() &&
          std::ranges::all_of(map().shards(), [](const auto& entry) { return entry.successors().empty(); });
@@ -60,7 +60,10 @@ void sim_cluster::kill(node_id id) {
   ++dead.life;
   dead.hear = nullptr;
   dead.health.reset();
-  dead.edge.reset();
+  dead.edge = nullptr;
+  dead.loops.clear();
+  dead.control.reset();
+  dead.inboxes.clear();
   dead.origin.reset();
   dead.view.reset();
 }
@@ -78,15 +81,16 @@ void sim_cluster::start(node_id id, bool stale_map) {
   born.time = std::make_unique<cluster::cluster_clock>(world[id]);
   sessions::session_context context{world[id],  world[id],      *born.view,
                                     *born.time, world.random(), [this](match_id) { return receipts_closed; }};
-  context.counts_deliveries = [this](match_id) { return counts_deliveries; };
-  context.segment_ms = [this](match_id) { return segment_ms; };
   context.all_peers_up_to = options_.gateways ? 0 : context.all_peers_up_to;
   if (born.view->node(id).role() == cluster::edge) {
-    born.edge = sessions::make_edge_sessions(
-        context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
+    born.inboxes.emplace_back(world, world[id], options_.loops == 1 ? 0 : 2);
+    born.control =
+        sessions::make_edge_sessions(context, born.inboxes.front(), born,
+                                     std::make_unique<fake_disk>(world, id, born.media), options_.limits);
+    start_loops(id);
     if (options_.keepalives) {
       born.health = std::make_unique<cluster::peer_health>(world[id], world[id], *born.view, born);
-      born.health->carry(born.edge->cargo());
+      born.health->carry(born.control->cargo());
       const auto choose = [&born] { born.health->send_keepalives_to(cluster::fallbacks_of(*born.view)); };
       born.view->watch(choose);
       choose();
@@ -97,6 +101,30 @@ void sim_cluster::start(node_id id, bool stale_map) {
       born.origin->set_played({});
     }
   }
+}
+
+fake_world::node& sim_cluster::thread_of(node_id id, std::uint32_t loop) {
+  constexpr node_id first_spare = 100;
+  return world[options_.loops_apart ? first_spare + (id * options_.loops) + loop : id];
+}
+
+void sim_cluster::start_loops(node_id id) {
+  machine& born = machines_[id];
+  for (std::uint32_t index = 0; index < options_.loops; ++index) {
+    fake_world::node& thread = thread_of(id, index);
+    thread.monotonic_offset_ms = world[id].monotonic_offset_ms;
+    born.loops.push_back(sessions::make_loop_sessions(
+        {.clock = thread,
+         .inbox = options_.loops == 1 ? born.inboxes.front() : born.inboxes.emplace_back(world, thread),
+         .view = *born.view,
+         .time = *born.time,
+         .random = world.random(),
+         .loop = {index, options_.loops},
+         .counts_deliveries = [this](match_id) { return counts_deliveries; },
+         .segment_ms = [this](match_id) { return segment_ms; }},
+        *born.control));
+  }
+  born.edge = born.loops.front().get();
 }
 
 node_id sim_cluster::add_machine(site_id site) {

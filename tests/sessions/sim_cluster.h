@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "cluster/peer_health.h"
-#include "sessions/edge_sessions.h"
 #include "sessions/fake_disk.h"
+#include "sessions/loop_sessions.h"
 #include "sessions/origin_sessions.h"
+#include "support/fake_mailbox.h"
 
 namespace touchline::testing {
 
@@ -26,6 +27,10 @@ struct sim_options {
   bool keepalives = false;
   /// Even a small network reaches through gateways the edges that share no shard.
   bool gateways = false;
+  /// A single one shares the control loop's mailbox. Posts between several take up to 2 ms.
+  std::uint32_t loops = 1;
+  /// Each viewer loop can be frozen alone, but is not frozen or killed with its machine.
+  bool loops_apart = false;
   millis dead_after_ms = 20'000;
   millis max_map_delay_ms = 400;
   sessions::storage_limits limits;
@@ -46,13 +51,19 @@ class sim_cluster {
     void announce(cluster::topic, std::string bytes) override { owner_.spread(id_, false, bytes); }
 
     [[nodiscard]] sessions::accounts& accounts() const {
-      return edge ? edge->impressions() : origin->impressions();
+      return edge ? control->impressions() : origin->impressions();
+    }
+    [[nodiscard]] sessions::loop_sessions& owner_of(const session_id& session) const {
+      return *loops[loop_of(session, static_cast<std::uint32_t>(loops.size()))];
     }
 
     disk_media media;
     std::unique_ptr<cluster::map_view> view;
     std::unique_ptr<cluster::cluster_clock> time;
-    std::unique_ptr<sessions::edge_sessions> edge;
+    std::deque<fake_mailbox> inboxes;  // the control loop's, then those of viewer loops that have their own
+    std::unique_ptr<sessions::edge_sessions> control;
+    std::vector<std::unique_ptr<sessions::loop_sessions>> loops;
+    sessions::loop_sessions* edge = nullptr;  // the first of those
     std::unique_ptr<sessions::origin_sessions> origin;
     std::unique_ptr<cluster::peer_health> health;
     cluster::gossip_handler hear;
@@ -77,6 +88,8 @@ class sim_cluster {
   [[nodiscard]] bool settled();
   [[nodiscard]] bool whole() const;
 
+  fake_world::node& thread_of(node_id id, std::uint32_t loop);
+
   void kill(node_id id);
   /// With `stale_map`, from any map that has ever been published.
   void start(node_id id, bool stale_map = false);
@@ -93,6 +106,7 @@ class sim_cluster {
 
  private:
   void spread(node_id from, bool upward, const std::string& bytes);
+  void start_loops(node_id id);
   void govern();
   void ship_maps();
   void ship_time();

@@ -22,7 +22,7 @@ class simulated_shard : public ::testing::Test {
     ASSERT_LT(world.run_until([&] { return cluster.settled(); }, 5000), 5000);
   }
 
-  sessions::edge_sessions& at(node_id node) { return *cluster[node].edge; }
+  sessions::loop_sessions& at(node_id node) { return *cluster[node].edge; }
   node_id outsider() {
     return *std::ranges::find_if(cluster.edges(), [&](node_id id) { return !sessions::holds(replicas, id); });
   }

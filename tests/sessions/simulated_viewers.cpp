@@ -70,7 +70,8 @@ void simulated_viewers::join(viewer& joining) {
 }
 
 void simulated_viewers::attach(viewer& moving, node_id machine, bool just_joined) {
-  const sessions::lease_id lease = cluster_[machine].edge->attach(moving.session, just_joined);
+  const sessions::lease_id lease =
+      cluster_[machine].owner_of(moving.session.session).attach(moving.session, just_joined);
   attachments_.push_back({&moving, machine, cluster_[machine].life, lease, now_ms()});
 }
 
@@ -83,7 +84,7 @@ void simulated_viewers::check_leases(node_id machine) {
 }
 
 std::optional<sessions::preferences> simulated_viewers::check_lease(const attachment& held) {
-  const auto leased = cluster_[held.machine].edge->leased(held.lease, cluster_.world[held.machine].now_ms());
+  const auto leased = store_of(held).leased(held.lease, cluster_.world[held.machine].now_ms());
   if (leased) {
     checker.preferences_seen(held.of->session, *leased, now_ms() - stale_after_ms, "a lease");
   } else if (now_ms() - held.since_ms > first_lease_ms && must_be_healthy(held.machine)) {
@@ -93,7 +94,7 @@ std::optional<sessions::preferences> simulated_viewers::check_lease(const attach
 }
 
 void simulated_viewers::serve(const attachment& held) {
-  sessions::edge_sessions& edge = *cluster_[held.machine].edge;
+  sessions::loop_sessions& edge = store_of(held);
   viewer& served = *held.of;
   std::vector<segment_number> confirmed;
   edge.take_confirmed(held.lease, confirmed);
@@ -120,7 +121,7 @@ void simulated_viewers::act(viewer& acting, node_id machine) {
     const auto is_theirs = [&](const attachment& held) { return held.of == &acting; };
     const auto oldest = std::ranges::find_if(attachments_, is_theirs);
     if (std::ranges::count_if(attachments_, is_theirs) > 1 && cluster_.running(oldest->machine)) {
-      cluster_[oldest->machine].edge->detach(oldest->lease);
+      store_of(*oldest).detach(oldest->lease);
       attachments_.erase(oldest);
     }
     attach(acting, machine, false);
@@ -160,12 +161,12 @@ void simulated_viewers::deliver_change(const viewer& changing, node_id machine,
       checker.change_confirmed(changing.session, result.chosen, sent_ms, now_ms());
     }
   };
-  cluster_[machine].edge->change(changing.session, request, done);
+  any_loop(machine).change(changing.session, request, done);
 }
 
 void simulated_viewers::post_acks(viewer& acking, node_id machine) {
   const std::vector<impression> receipts = acking.unconfirmed;
-  cluster_[machine].edge->record(
+  any_loop(machine).record(
       acking.session, receipts, [this, &acking, receipts](const sessions::receipts_result& posted) {
         const bool confirmed = posted.status == sessions::outcome::confirmed;
         for (const impression& receipt : confirmed ? receipts : std::vector<impression>{}) {
@@ -178,20 +179,19 @@ void simulated_viewers::post_acks(viewer& acking, node_id machine) {
 }
 
 void simulated_viewers::read(const viewer& of, node_id machine, const std::function<void()>& on_success) {
-  sessions::edge_sessions& edge = *cluster_[machine].edge;
-  edge.read(of.session, [this, &of, on_success, since_ms = now_ms()](const auto& seen) {
+  any_loop(machine).read(of.session, [this, &of, on_success, since_ms = now_ms()](const auto& seen) {
     if (seen.status == sessions::outcome::confirmed) {
       checker.preferences_seen(of.session, seen.chosen, since_ms, "a read");
       on_success();
     }
   });
-  edge.impressions().runs_of(of.session.match, {}, of.session.session,
-                             [this, &of, on_success, since_ms = now_ms()](const auto& runs) {
-                               if (runs) {
-                                 checker.runs_seen(of.session, *runs, since_ms);
-                                 on_success();
-                               }
-                             });
+  cluster_[machine].accounts().runs_of(of.session.match, {}, of.session.session,
+                                       [this, &of, on_success, since_ms = now_ms()](const auto& runs) {
+                                         if (runs) {
+                                           checker.runs_seen(of.session, *runs, since_ms);
+                                           on_success();
+                                         }
+                                       });
 }
 
 void simulated_viewers::read_totals(node_id machine) {
@@ -246,6 +246,11 @@ std::shared_ptr<std::size_t> simulated_viewers::read_everything() {
     read(each, any_running_edge().value(), [outstanding] { --*outstanding; });
   }
   return outstanding;
+}
+
+sessions::loop_sessions& simulated_viewers::any_loop(node_id machine) {
+  const auto& loops = cluster_[machine].loops;
+  return *loops[cluster_.world.between(0, std::ssize(loops) - 1)];
 }
 
 std::optional<node_id> simulated_viewers::any_running_edge() {

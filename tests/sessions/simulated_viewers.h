@@ -56,6 +56,10 @@ class simulated_viewers {
   void post_acks(viewer& acking, node_id machine);
   void read(const viewer& of, node_id machine, const std::function<void()>& on_success);
   void read_totals(node_id machine);
+  sessions::loop_sessions& store_of(const attachment& held) {
+    return cluster_[held.machine].owner_of(held.of->session.session);
+  }
+  sessions::loop_sessions& any_loop(node_id machine);
   std::optional<node_id> any_running_edge();
   combination new_choice();
   [[nodiscard]] millis now_ms() const { return cluster_.world.now_ms(); }

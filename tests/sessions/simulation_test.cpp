@@ -29,6 +29,7 @@ sim_options options_for(std::uint64_t seed, bool bounded) {
           .machines = machines,
           .keepalives = seed % 2 == 0,
           .gateways = !bounded,
+          .loops = seed % 5 < 2 ? 3U : 1U,
           .dead_after_ms = static_cast<millis>(1000 + random() % 5000),
           .max_map_delay_ms = bounded ? 400 : 3000,
           .limits = {.log_bytes = 200 + random() % 5000, .close_after_ms = bounded ? 600'000 : 500}};
@@ -239,7 +240,7 @@ TEST(Invariant, NoSegmentCountsMoreOftenThanAMemberMayHaveSessions) {
     std::list<util::timer> players;
     const auto join = [&](node_id edge) {
       const session_claims claims{.session = {0, 0, world.random()}, .match = match};
-      sessions::edge_sessions& store = *cluster[edge].edge;
+      sessions::loop_sessions& store = *cluster[edge].edge;
       const auto play = [&, edge, claims,
                          lease = store.attach(claims, false)](const sessions::admission_result& result) {
         if (result.status != sessions::admission_status::admitted) {
@@ -283,7 +284,7 @@ TEST(Invariant, NoSegmentCountsTwiceForOneScreenThatRewinds) {
     std::list<util::timer> players;
     const auto play = [&](node_id edge, const session_claims& claims, sessions::lease_id lease) {
       players.emplace_back(world[edge]).every(150, [&, edge, claims, lease, next = 0U]() mutable {
-        sessions::edge_sessions& store = *cluster[edge].edge;
+        sessions::loop_sessions& store = *cluster[edge].edge;
         next = next == 0 || world.chance(0.2) ? world.random() % segments : next + 1;
         if (!claims.earns(next) || !store.leased(lease, world[edge].now_ms())) {
           return;
@@ -298,7 +299,7 @@ TEST(Invariant, NoSegmentCountsTwiceForOneScreenThatRewinds) {
     cluster.act_under_faults([&](node_id edge) {
       last_match = match + (joins++ / 6);
       session_claims claims{.session = {0, 0, world.random()}, .match = last_match};
-      sessions::edge_sessions& store = *cluster[edge].edge;
+      sessions::loop_sessions& store = *cluster[edge].edge;
       store.admit({.match = claims.match,
                    .member = 7,
                    .session = claims.session,

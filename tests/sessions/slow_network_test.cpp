@@ -100,7 +100,7 @@ TEST_P(ALateFlush, CompletesNoWriteThatAReplicaHasSinceForgotten) {
   cluster[replicas[1]].media.stored.clear();
   world.cut_one_way(replicas[1], home);
   cluster.start(replicas[1]);
-  ASSERT_LT(world.run_until([&] { return at(replicas[1]).ready(); }, 2000), 2000);
+  ASSERT_LT(world.run_until([&] { return cluster[replicas[1]].control->ready(); }, 2000), 2000);
   world.heal();
   // Only further copies of the receipt are lost. A roll call may share its envelope with any other round.
   sessions::node_set called;
@@ -161,7 +161,7 @@ TEST_P(ALateFlushThroughGateways, CompletesAWriteOnlyIfNoReplicaHasRestarted) {
     }
     return true;
   };
-  sessions::edge_sessions& edge = *cluster[writer].edge;
+  sessions::loop_sessions& edge = *cluster[writer].edge;
   const sessions::lease_id lease = edge.attach({.session = {0, 1, 2}, .match = match}, true);
   edge.acknowledge(lease, {5, 0, 0});
   ASSERT_LT(world.run_until([&] { return flushed; }, 4000), 4000);

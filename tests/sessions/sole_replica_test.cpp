@@ -13,7 +13,7 @@ bool recovers_with_an_unconfirmed_map(sim_cluster& cluster) {
   cluster.without_maps = edge;
   cluster.start(edge);
   cluster.world.run_for(5000);
-  return cluster[edge].edge->ready();
+  return cluster[edge].control->ready();
 }
 
 TEST(SoleReplica, CountsOnlyOnceItsMapIsConfirmed) {

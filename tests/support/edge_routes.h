@@ -4,7 +4,7 @@
 #include "edge/delivery/delivery_core.h"
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
-#include "sessions/edge_sessions.h"
+#include "sessions/loop_sessions.h"
 
 namespace touchline::testing {
 

@@ -29,7 +29,7 @@ namespace touchline::sessions {
 /// The methods are session_store's read_ads and settle_ads.
 class ad_ballots {
  public:
-  ad_ballots(const session_context& node, quorum_client& quorum, std::mt19937_64& random)
+  ad_ballots(const loop_context& node, quorum_caller& quorum, std::mt19937_64& random)
       : node_(node), quorum_(quorum), random_(random), send_timer_(node.clock) {}
 
   void read(const session_claims& session, ad_opportunity at, ads_callback done);
@@ -66,7 +66,8 @@ class ad_ballots {
   };
 
   void promise(proposal open, std::int64_t above);
-  [[nodiscard]] std::uint32_t own_name() const { return node_.view.self() + 1; }
+  /// Each loop has leases of its own, and so is a reader of its own.
+  [[nodiscard]] std::uint32_t own_name() const { return (node_.loop.index << 20) + node_.view.self() + 1; }
   [[nodiscard]] ad_decision dated(ad_decision offer, const tally& promised) const;
   void finish_or_retry(const proposal& open, const tally& held);
   /// The proposal ends if no majority stores it.
@@ -74,8 +75,8 @@ class ad_ballots {
   void send_gathered();
   void send(shard_id shard, match_id match, shared_call call);
 
-  const session_context& node_;
-  quorum_client& quorum_;
+  const loop_context& node_;
+  quorum_caller& quorum_;
   std::mt19937_64& random_;
   std::map<std::pair<shard_id, match_id>, std::vector<shared_call>> gathered_;
   util::timer send_timer_;

@@ -15,7 +15,7 @@ namespace touchline::sessions {
 
 class beacon_turns {
  public:
-  beacon_turns(util::scheduler& clock, quorum_client& quorum) : quorum_(quorum), send_timer_(clock) {}
+  beacon_turns(util::scheduler& clock, quorum_caller& quorum) : quorum_(quorum), send_timer_(clock) {}
 
   /// As session_store::take_ad_events. Those that are asked for together share their calls.
   void take(match_id match, session_id session, segment_range of_break, ad_events_callback done);
@@ -35,7 +35,7 @@ class beacon_turns {
 
   void read(const destination& from, std::vector<asker> askers);
 
-  quorum_client& quorum_;
+  quorum_caller& quorum_;
   std::map<destination, std::vector<asker>> gathered_;
   util::timer send_timer_;
 };

@@ -23,7 +23,7 @@ class delivery_writer {
  public:
   using place = std::pair<shard_id, match_id>;
 
-  delivery_writer(util::scheduler& clock, quorum_client& quorum, std::uint64_t random)
+  delivery_writer(util::scheduler& clock, quorum_caller& quorum, std::uint64_t random)
       : clock_(clock), quorum_(quorum), writer_(static_cast<std::uint32_t>(random)), timer_(clock) {}
 
   /// As session_store::expect_delivery.
@@ -65,7 +65,7 @@ class delivery_writer {
   void write_with_next(const place& where, const unstored& failed);
 
   util::scheduler& clock_;
-  quorum_client& quorum_;
+  quorum_caller& quorum_;
   std::uint32_t writer_;
   bool hurried_ = false;
   std::uint64_t marks_ = 0;

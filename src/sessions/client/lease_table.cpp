@@ -17,21 +17,16 @@ constexpr std::size_t max_draws = 64;
 
 }  // namespace
 
-lease_table::lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
-                         round_budget& early_rounds, delivery_writer& deliveries,
-                         std::function<bool(match_id)> counts_deliveries,
-                         std::function<millis(match_id)> segment_ms)
-    : clock_(clock),
-      self_(self),
-      quorum_(quorum),
-      relay_(relay),
-      early_rounds_(early_rounds),
+lease_table::lease_table(const loop_context& loop, control_link& control, delivery_writer& deliveries)
+    : clock_(loop.clock),
+      loops_(loop.loop.count),
+      control_(control),
       deliveries_(deliveries),
-      counts_deliveries_(std::move(counts_deliveries)),
-      segment_ms_(std::move(segment_ms)),
-      tick_timer_(clock),
-      wave_timer_(clock),
-      wake_timer_(clock) {}
+      counts_deliveries_(loop.counts_deliveries),
+      segment_ms_(loop.segment_ms),
+      tick_timer_(loop.clock),
+      wave_timer_(loop.clock),
+      wake_timer_(loop.clock) {}
 
 lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   const millis now_ms = clock_.now_ms();

@@ -1,4 +1,4 @@
-// The sessions that this machine serves, and the rounds that renew their leases and write their impressions.
+// The sessions that this loop serves, and the rounds that renew their leases and write their impressions.
 //
 // A session's preferences may be used for 3 s from the *sending* of a round that a read quorum answered. Any
 // change confirmed before that meets the quorum, so the 4 s promise needs no clocks in step, and a machine
@@ -23,10 +23,8 @@
 #include <vector>
 
 #include "model/types.h"
+#include "sessions/client/control_link.h"
 #include "sessions/client/delivery_writer.h"
-#include "sessions/client/origin_relay.h"
-#include "sessions/client/quorum_client.h"
-#include "sessions/client/round_budget.h"
 #include "sessions/client/round_schedule.h"
 #include "sessions/model/idle_time.h"
 #include "sessions/model/record.h"
@@ -36,9 +34,7 @@ namespace touchline::sessions {
 /// The methods are those of `session_store`.
 class lease_table {
  public:
-  lease_table(util::scheduler& clock, node_id self, quorum_client& quorum, origin_relay& relay,
-              round_budget& early_rounds, delivery_writer& deliveries,
-              std::function<bool(match_id)> counts_deliveries, std::function<millis(match_id)> segment_ms);
+  lease_table(const loop_context& loop, control_link& control, delivery_writer& deliveries);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -63,7 +59,9 @@ class lease_table {
   [[nodiscard]] std::uint32_t balloted_serial(lease_id lease) const { return slots_[lease].balloted_serial; }
   [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
   [[nodiscard]] bool preferences_lost(lease_id lease) const { return slots_[lease].preferences_lost; }
-  [[nodiscard]] bool replicas_silent(lease_id lease) const { return quorum_.silent(slots_[lease].in->shard); }
+  [[nodiscard]] bool replicas_silent(lease_id lease) const {
+    return control_.silent(slots_[lease].in->shard);
+  }
   void refresh(lease_id lease, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);
@@ -77,6 +75,10 @@ class lease_table {
             const viewer_profile& viewer, std::function<void(bool)> done);
   /// The more viewers there are, the likelier it is that others will share the round.
   [[nodiscard]] millis posted_wait_ms() const;
+
+  // For the control loop, which has all loops send these together.
+  void send_rounds(const due_rounds& due);
+  void send_early_rounds();
 
  private:
   /// Outlives its lease harmlessly: a slot's generation changes when it is freed.
@@ -227,10 +229,8 @@ class lease_table {
   void extend(const round& batch);
 
   util::scheduler& clock_;
-  node_id self_;
-  quorum_client& quorum_;
-  origin_relay& relay_;
-  round_budget& early_rounds_;
+  std::uint32_t loops_;
+  control_link& control_;
   delivery_writer& deliveries_;
   std::function<bool(match_id)> counts_deliveries_;
   std::function<millis(match_id)> segment_ms_;
@@ -240,10 +240,10 @@ class lease_table {
   /// Kept until the shard answers again, or each new request of such a session would get plain video.
   std::map<shard_id, absl::flat_hash_set<session_key>> relayed_ends_;
   std::map<match_id, match_groups> matches_;
+  std::vector<std::shared_ptr<group>> urgent_;  // those that have urgent members
   std::vector<waiter> waiters_;
   std::function<void(lease_id)> on_change_ = [](lease_id) {};
   std::function<void(lease_id, sharing)> on_sharing_ = [](lease_id, sharing) {};
-  std::uint64_t draw_reports_ = 0;
   std::function<bool(lease_id)> hung_up_ = [](lease_id) { return false; };
   util::timer tick_timer_;
   util::timer wave_timer_;

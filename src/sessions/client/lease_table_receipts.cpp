@@ -89,7 +89,7 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
     waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs,
                               needs_read(slots_[lease], runs));
     waiting.highest_ack = std::max(waiting.highest_ack.value_or(0), last);
-    if (quorum_.is_near(shard)) {
+    if (control_.is_near(shard)) {
       waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
     }
     return true;
@@ -98,7 +98,7 @@ bool lease_table::post(match_id match, shard_id shard, const session_key& key, c
 }
 
 millis lease_table::posted_wait_ms() const {
-  return std::min(std::ssize(slots_) - std::ssize(free_), max_posted_wait_ms);
+  return std::min((std::ssize(slots_) - std::ssize(free_)) * loops_, max_posted_wait_ms);
 }
 
 bool lease_table::needs_read(const slot& held, std::span<const run> runs) {

@@ -28,8 +28,11 @@ constexpr millis round_timeout_ms = 10'000;
 void lease_table::tick() {
   using enum round_schedule::round_kind;
   const millis now_ms = clock_.now_ms();
+  due_rounds due{.due_ms = now_ms};
   for (auto& [id, match] : matches_) {
-    const round_schedule::round_kind due = match.schedule.next_round(now_ms);
+    if (const round_schedule::round_kind kind = match.schedule.due(now_ms); kind != none) {
+      due.of_matches.emplace_back(id, kind);
+    }
     const bool counts_deliveries = counts_deliveries_(id);  // from a match's first ad on
     for (const auto& [shard, each] : match.groups) {
       if (counts_deliveries && !std::exchange(each->counts_deliveries, true)) {
@@ -39,8 +42,6 @@ void lease_table::tick() {
       // A group that has changed between near and far, or a step of the wall clock, must not miss a renewal.
       if (now_ms - each->renewal_sent_ms > overdue_renewal_ms) {
         send_due_round(each, renewal, now_ms);
-      } else if (due != none && quorum_.is_near(shard)) {
-        send_due_round(each, due, now_ms);
       }
     }
     std::erase_if(match.groups, [](const auto& each) {
@@ -48,10 +49,28 @@ void lease_table::tick() {
     });
   }
   std::erase_if(matches_, [](const auto& each) { return each.second.groups.empty(); });
+  if (!due.of_matches.empty()) {
+    control_.server().post([due](loop_server& server) { server.start_rounds(due); });
+  }
   wake_waiters();
   if (matches_.empty() && waiters_.empty()) {
     tick_timer_.stop();
     wave_timer_.stop();
+  }
+}
+
+void lease_table::send_rounds(const due_rounds& due) {
+  const millis now_ms = clock_.now_ms();
+  for (const auto& [id, kind] : due.of_matches) {
+    const auto match = matches_.find(id);
+    if (match == matches_.end() || !match->second.schedule.take(kind, due.due_ms, now_ms)) {
+      continue;
+    }
+    for (const auto& [shard, each] : match->second.groups) {
+      if (control_.is_near(shard)) {
+        send_due_round(each, kind, now_ms);
+      }
+    }
   }
 }
 
@@ -68,7 +87,7 @@ void lease_table::send_wave() {
   const bool renews = (clock_.wall_ms() + (wave_period_ms / 2)) / wave_period_ms % 2 == 0;
   for (const auto& [id, match] : matches_) {
     for (const auto& [shard, each] : match.groups) {
-      if (!quorum_.is_near(shard)) {
+      if (!control_.is_near(shard)) {
         send_due_round(each, renews ? renewal : acks_only, clock_.now_ms());
       }
     }
@@ -96,9 +115,17 @@ void lease_table::renew_soon(lease_id lease) {
     return;
   }
   if (held.in->urgent.empty()) {
-    early_rounds_.when_allowed(held.in->shard, [this, in = held.in] { renew_urgent(*in); });
+    urgent_.push_back(held.in);
+    control_.server().post(
+        [shard = held.in->shard](loop_server& server) { server.start_early_round(shard); });
   }
   held.in->urgent.push_back({lease, held.generation});
+}
+
+void lease_table::send_early_rounds() {
+  for (const std::shared_ptr<group>& each : std::exchange(urgent_, {})) {
+    renew_urgent(*each);
+  }
 }
 
 void lease_table::renew_urgent(group& of) {
@@ -199,7 +226,7 @@ void lease_table::ask_for_ends(const group& lapsed, millis now_ms) {
   request.set_records(std::move(asked->records));
   request.set_idle(std::move(asked->idle));
   request.set_query(wire::record_updates);
-  relay_.ask(asked->shard, std::move(request), [this, asked](const wire::answer& answer) {
+  control_.ask_by_origin(asked->shard, std::move(request), [this, asked](const wire::answer& answer) {
     for (const wire::record_update& update : answer.updates()) {
       const slot* held =
           update.index() < asked->leases.size() ? resolve(asked->leases[update.index()]) : nullptr;
@@ -224,11 +251,9 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
   }
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));
-  batch.drawn.set_edge(self_);
   if (!batch.drawn.draws().empty() || !batch.drawn.held().empty()) {
     batch.drawn.set_segment_ms(static_cast<std::uint32_t>(segment_ms_(batch.match)));
   }
-  batch.drawn.set_serial(++draw_reports_);
   *request.mutable_drawn() = std::move(batch.drawn);
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
@@ -266,7 +291,7 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
     request.set_flush(wire::flush_now);
     await_flush(handlers);
   }
-  quorum_.call(sent->shard, std::move(request), std::move(handlers));
+  control_.call(sent->shard, std::move(request), std::move(handlers));
 }
 
 void lease_table::await_flush(call_handlers& handlers) {

@@ -197,7 +197,7 @@ void admit_member(quorum_client& quorum, session_client& sessions, const admissi
   std::make_shared<admission>(quorum, sessions, request, std::move(done))->start();
 }
 
-void announce_departure(quorum_client& quorum, const session_claims& session) {
+void announce_departure(quorum_caller& quorum, const session_claims& session) {
   wire::batch batch = batch_of(session.match, session.session);
   batch.set_query(wire::departure);
   quorum.call(session.session.shard, std::move(batch), {.on_read = [](bool /*answered*/) {}});

@@ -21,6 +21,6 @@ void admit_member(quorum_client& quorum, session_client& sessions, const admissi
                   std::function<void(const admission_result&)> done);
 
 /// Tells the session's replicas that its viewer has left, which makes it the first to be ended.
-void announce_departure(quorum_client& quorum, const session_claims& session);
+void announce_departure(quorum_caller& quorum, const session_claims& session);
 
 }  // namespace touchline::sessions

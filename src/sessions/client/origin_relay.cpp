@@ -7,16 +7,20 @@
 
 namespace touchline::sessions {
 
-void origin_relay::ask(shard_id shard, wire::batch batch,
-                       std::function<void(const wire::answer&)> on_answer) {
+void origin_relay::ask(shard_id shard, wire::batch batch, std::function<void(const wire::answer&)> on_answer,
+                       const std::function<void()>& on_end) {
   const cluster::shard_entry* entry = shards_.find(shard);
   if (!entry || view_.origins().empty()) {
+    on_end();
     return;
   }
   const auto asked = open_.emplace(
       open_.end(), clock_, channel_,
       [on_answer = std::move(on_answer)](node_id, const wire::reply& reply) { on_answer(reply.answered()); });
-  asked->expiry.once(lease_ms, [this, asked] { open_.erase(asked); });
+  asked->expiry.once(lease_ms, [this, asked, on_end] {
+    open_.erase(asked);
+    on_end();
+  });
   wire::request request;
   request.set_id(asked->reply_to.id());
   request.set_shard(shard);

@@ -18,7 +18,8 @@ class origin_relay {
       : clock_(clock), channel_(channel), shards_(shards), view_(view) {}
 
   /// Sends the batch once, to those of the shard's members that have been silent for the length of a lease.
-  void ask(shard_id shard, wire::batch batch, std::function<void(const wire::answer&)> on_answer);
+  void ask(shard_id shard, wire::batch batch, std::function<void(const wire::answer&)> on_answer,
+           const std::function<void()>& on_end);
 
  private:
   struct question {

@@ -20,7 +20,7 @@ namespace touchline::sessions {
 
 struct change_context {
   util::scheduler& clock;
-  quorum_client& quorum;
+  quorum_caller& quorum;
   std::mt19937_64& random;
 };
 

@@ -10,8 +10,6 @@ namespace {
 constexpr millis sweep_ms = 50;
 /// About the longest round trip, and the time in which a broken link is made again.
 constexpr millis retry_after_ms = 200;
-/// One that takes longer could not renew a lease in time for the next segment.
-constexpr millis silent_after_ms = segment_period_ms;
 constexpr std::size_t max_open_calls = 50'000;
 
 void finish(std::function<void(bool)>& handler, bool success) {
@@ -34,31 +32,12 @@ void quorum_client::call(shard_id shard, wire::batch batch, call_handlers handle
   call->started_ms = clock_.now_ms();
   if (calls_.size() > max_open_calls) {
     call->started_ms -= call->handlers.timeout_ms;  // the next sweep fails it
-  } else {
+  } else if (call->handlers.timeout_ms > 0) {       // it may have waited for a frozen loop
     attempt(call);
   }
   if (!sweep_timer_.pending()) {
     sweep_timer_.every(sweep_ms, [this] { sweep(); });
   }
-}
-
-bool quorum_client::silent(shard_id shard) const {
-  const cluster::shard_entry* entry = shards_.find(shard);
-  if (!entry) {
-    return true;
-  }
-  node_set in_reach;
-  for (const node_id member : members_of(*entry)) {
-    if (channel_.unanswered_ms(member) < silent_after_ms) {
-      include(in_reach, member);
-    }
-  }
-  return !is_read_quorum(*entry, in_reach);
-}
-
-bool quorum_client::is_near(shard_id shard) const {
-  const cluster::shard_entry* entry = shards_.find(shard);
-  return entry != nullptr && channel_.direct().are_fallbacks(*entry);
 }
 
 void quorum_client::attempt(call_ref call) {
@@ -99,7 +78,8 @@ void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) 
     if (call->handlers.on_answer) {
       call->handlers.on_answer(reply.answered());
     }
-    if (is_read_quorum(call->request.entry(), call->answered) && call->handlers.has_read_enough()) {
+    if (is_read_quorum(call->request.entry(), call->answered) &&
+        (!call->handlers.has_read_enough || call->handlers.has_read_enough())) {
       finish(call->handlers.on_read, true);
     }
     if (call->handlers.on_all_answered && call->answered.size() == members_of(call->request.entry()).size()) {
@@ -113,7 +93,7 @@ void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) 
       finish(call->handlers.on_stored, true);
     }
   }
-  if (call->finished()) {
+  if (call->handlers.finished()) {
     calls_.erase(call);
   }
 }
@@ -154,9 +134,9 @@ void quorum_client::sweep() {
   for (auto call = calls_.begin(); call != calls_.end();) {
     if (now_ms - call->started_ms >= call->handlers.timeout_ms) {
       count_failure();
-      finish(call->handlers.on_read, false);
-      finish(call->handlers.on_stored, false);
-      finish(call->handlers.on_all_answered, false);
+      for (const call_step step : call_steps) {
+        finish(call->handlers.*step, false);
+      }
       call = calls_.erase(call);
       continue;
     }
@@ -166,7 +146,7 @@ void quorum_client::sweep() {
     } else if (now_ms >= call->retry_ms) {
       retry(*call);
     }
-    call = call->finished() ? calls_.erase(call) : std::next(call);
+    call = call->handlers.finished() ? calls_.erase(call) : std::next(call);
   }
   if (calls_.empty()) {
     sweep_timer_.stop();

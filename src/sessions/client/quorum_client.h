@@ -4,6 +4,7 @@
 // says when a gateway has, so a member that is reached through those is asked again after ever longer pauses.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <optional>
@@ -21,7 +22,7 @@ struct call_handlers {
   /// Once. True means that the answers so far cover every write confirmed before call().
   std::function<void(bool)> on_read;
   /// `on_read` also waits for this.
-  std::function<bool()> has_read_enough = [] { return true; };
+  std::function<bool()> has_read_enough;
   /// Once. True means that the records are confirmed.
   std::function<void(bool)> on_stored;
   /// Once. False means that a member had not answered within 200 ms.
@@ -31,18 +32,27 @@ struct call_handlers {
   /// Those that have not run by then are told false. This suits a request that somebody waits for.
   millis timeout_ms = 1500;
   wire::pace pace = wire::at_once;
+
+  [[nodiscard]] bool finished() const { return !on_read && !on_stored && !on_all_answered; }
 };
 
-class quorum_client {
+/// One of the handlers that run once.
+using call_step = std::function<void(bool)> call_handlers::*;
+inline constexpr std::array call_steps{&call_handlers::on_read, &call_handlers::on_stored,
+                                       &call_handlers::on_all_answered};
+
+class quorum_caller {
+ public:
+  virtual ~quorum_caller() = default;
+
+  virtual void call(shard_id shard, wire::batch batch, call_handlers handlers) = 0;
+};
+
+class quorum_client : public quorum_caller {
  public:
   quorum_client(util::scheduler& clock, rpc_channel& channel, const shard_table& shards);
-  virtual ~quorum_client() = default;
 
-  virtual void call(shard_id shard, wire::batch batch, call_handlers handlers);
-  /// So many of its members have been silent for so long that the rest are no read quorum.
-  [[nodiscard]] bool silent(shard_id shard) const;
-  /// Its members get this machine's keepalives, so routine calls to it cost no request.
-  [[nodiscard]] bool is_near(shard_id shard) const;
+  void call(shard_id shard, wire::batch batch, call_handlers handlers) override;
 
  protected:
   void count_failure() { failures_.Increment(); }
@@ -67,10 +77,6 @@ class quorum_client {
     millis retry_ms = 0;
     node_set answered;
     node_set stored;
-
-    [[nodiscard]] bool finished() const {
-      return !handlers.on_read && !handlers.on_stored && !handlers.on_all_answered;
-    }
   };
   using call_ref = std::list<open_call>::iterator;
 

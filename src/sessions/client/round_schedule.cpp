@@ -12,26 +12,32 @@ constexpr millis last_straggler_round_ms = segment_period_ms * 3 / 5;
 
 }  // namespace
 
-round_schedule::round_kind round_schedule::next_round(millis now_ms) {
+round_schedule::round_kind round_schedule::due(millis now_ms) {
   if (!half_acked_ms_ && acks_ > 0 && 2 * acks_ >= sessions_) {
     half_acked_ms_ = now_ms;
   }
   const millis age_ms = now_ms - renewed_ms_;
   const bool burst_over = half_acked_ms_ && now_ms - *half_acked_ms_ >= burst_tail_ms;
   if (age_ms >= (burst_over ? min_renewal_age_ms : max_renewal_age_ms)) {
-    renewed_ms_ = sent_ms_ = now_ms;
-    acks_ = 0;
-    half_acked_ms_.reset();
-    acks_due_ms_.reset();
     return round_kind::renewal;
   }
   const bool stragglers_due = age_ms <= last_straggler_round_ms && now_ms - sent_ms_ >= straggler_period_ms;
-  if (stragglers_due || (acks_due_ms_ && now_ms >= *acks_due_ms_)) {
-    sent_ms_ = now_ms;
-    acks_due_ms_.reset();
-    return round_kind::acks_only;
+  return stragglers_due || (acks_due_ms_ && now_ms >= *acks_due_ms_) ? round_kind::acks_only
+                                                                     : round_kind::none;
+}
+
+bool round_schedule::take(round_kind kind, millis due_ms, millis now_ms) {
+  if ((kind == round_kind::renewal ? renewed_ms_ : sent_ms_) >= due_ms) {
+    return false;
   }
-  return round_kind::none;
+  if (kind == round_kind::renewal) {
+    renewed_ms_ = now_ms;
+    acks_ = 0;
+    half_acked_ms_.reset();
+  }
+  sent_ms_ = now_ms;
+  acks_due_ms_.reset();
+  return true;
 }
 
 }  // namespace touchline::sessions

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "model/types.h"
 
@@ -36,8 +37,10 @@ class round_schedule {
   /// For acknowledgements that somebody waits for.
   void send_acks_by(millis by_ms) { acks_due_ms_ = std::min(acks_due_ms_.value_or(by_ms), by_ms); }
 
-  /// The round that is due, which is then taken as sent. Call it many times a second.
-  round_kind next_round(millis now_ms);
+  /// Call it many times a second.
+  round_kind due(millis now_ms);
+  /// Takes as sent a round that some loop found to be due at `due_ms`. False if one as good has left since.
+  bool take(round_kind kind, millis due_ms, millis now_ms);
 
  private:
   std::size_t sessions_ = 0;
@@ -46,6 +49,12 @@ class round_schedule {
   std::optional<millis> acks_due_ms_;
   millis renewed_ms_;
   millis sent_ms_;
+};
+
+/// What one loop has found to be due, and so all of the machine's loops send.
+struct due_rounds {
+  millis due_ms = 0;
+  std::vector<std::pair<match_id, round_schedule::round_kind>> of_matches;
 };
 
 }  // namespace touchline::sessions

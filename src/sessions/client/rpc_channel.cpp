@@ -96,6 +96,16 @@ millis rpc_channel::unanswered_ms(node_id peer) const {
   return found != contacts_.end() ? running_ms - found->second.asked_running_ms.value_or(running_ms) : 0;
 }
 
+absl::flat_hash_map<node_id, millis> rpc_channel::unanswered_for(millis least_ms) const {
+  absl::flat_hash_map<node_id, millis> found;
+  for (const auto& [peer, known] : contacts_) {
+    if (const millis silent_ms = known.asked_running_ms ? unanswered_ms(peer) : 0; silent_ms >= least_ms) {
+      found[peer] = silent_ms;
+    }
+  }
+  return found;
+}
+
 cluster::route rpc_channel::route_to(node_id to) const {
   const auto found = detours_.find(to);
   return direct_.route_to(

@@ -70,6 +70,8 @@ class rpc_channel final : public cluster::keepalive_cargo {
   [[nodiscard]] bool has_heard(node_id peer, millis within_ms) const;
   /// Since the first request after it was last heard, less this machine's own stalls. 0 if there is none.
   [[nodiscard]] millis unanswered_ms(node_id peer) const;
+  /// That time, of every node for which it is at least so long.
+  [[nodiscard]] absl::flat_hash_map<node_id, millis> unanswered_for(millis least_ms) const;
 
   void send(node_id to, const wire::request& request);
   void send(node_id to, wire::reply reply);

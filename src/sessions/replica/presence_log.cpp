@@ -23,6 +23,16 @@ std::optional<millis> idle_in(std::string_view records, std::string_view idle, c
 
 }  // namespace
 
+void add_presence(const last_fetch& fetch, wire::answer& answer) {
+  const auto idle_ms = static_cast<std::uint32_t>(fetch.idle_ms);
+  if (!answer.has_idle_ms() || idle_ms < answer.idle_ms()) {
+    answer.set_idle_ms(idle_ms);
+  }
+  if (fetch.hung_up && !answer.has_departed_ms()) {
+    answer.set_departed_ms(idle_ms);
+  }
+}
+
 void presence_log::observe(shard_id shard, const wire::batch& batch, wire::answer& answer) {
   const millis now_ms = clock_.now_ms();
   for (const auto& [log, memory_ms] :
@@ -49,21 +59,11 @@ void presence_log::answer_query(shard_id shard, const wire::batch& query, wire::
   const auto mentions_it = [&, key = query.records().substr(0, packed_key_bytes)](const entry& each) {
     return each.shard == shard && each.records.find(key) != std::string::npos;
   };
-  const auto offer = [&answer](std::optional<millis> idle_ms, millis age_ms) {
-    if (idle_ms && (!answer.has_idle_ms() || *idle_ms + age_ms < answer.idle_ms())) {
-      answer.set_idle_ms(static_cast<std::uint32_t>(*idle_ms + age_ms));
-    }
-  };
   const millis now_ms = clock_.now_ms();
-  if (const std::optional<last_fetch> here = local_(query.match(), shard, asked.key())) {
-    offer(here->idle_ms, 0);
-    if (here->hung_up) {
-      answer.set_departed_ms(static_cast<std::uint32_t>(here->idle_ms));
-    }
-  }
   for (const entry& round : rounds_) {
-    if (mentions_it(round)) {
-      offer(idle_in(round.records, round.idle, asked.key()), now_ms - round.heard_ms);
+    if (const auto idle_ms =
+            mentions_it(round) ? idle_in(round.records, round.idle, asked.key()) : std::nullopt) {
+      add_presence({*idle_ms + now_ms - round.heard_ms}, answer);
     }
   }
   for (const entry& departure : departures_) {

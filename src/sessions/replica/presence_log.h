@@ -1,11 +1,9 @@
-// When a session last asked for a segment, as a replica can tell. Most viewers are served by one of their
-// replicas, which knows exactly. Of the others it knows from the last few seconds of lease rounds.
+// When a session last asked for a segment, as a replica can tell from the last few seconds of lease rounds.
 // It is asked only when a member is over the limit, so rounds are kept as they came and searched on demand.
 // It lives in memory, since nothing that is confirmed rests on it.
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -18,13 +16,13 @@
 
 namespace touchline::sessions {
 
+/// To the answer to a query about presence.
+void add_presence(const last_fetch& fetch, wire::answer& answer);
+
 class presence_log {
  public:
-  using local_fetches = std::function<std::optional<last_fetch>(match_id, shard_id, const session_key&)>;
-
   explicit presence_log(const util::scheduler& clock) : clock_(clock) {}
 
-  void ask_locally(local_fetches source) { local_ = std::move(source); }
   /// Notes a lease round or a departure, answers a query about presence, and ignores any other batch.
   void observe(shard_id shard, const wire::batch& batch, wire::answer& answer);
 
@@ -39,7 +37,6 @@ class presence_log {
   void answer_query(shard_id shard, const wire::batch& query, wire::answer& answer) const;
 
   const util::scheduler& clock_;
-  local_fetches local_;
   std::deque<entry> rounds_;      // oldest first
   std::deque<entry> departures_;  // likewise
 };

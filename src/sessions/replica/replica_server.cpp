@@ -267,6 +267,8 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
     *reply.mutable_answered() = std::move(answer);
     if (batch.query() == wire::all_runs || batch.query() == wire::audience_page) {
       context_.channel.send_bulk(from, std::move(reply));
+    } else if (batch.query() == wire::presence) {
+      send_presence_(from, batch, std::move(reply));
     } else if (batch.flush() != wire::no_flush) {
       context_.channel.send_soon(from,
                                  std::move(reply));  // in one packet with the flush, unless that is slow

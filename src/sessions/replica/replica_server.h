@@ -19,7 +19,6 @@ class replica_server {
 
   [[nodiscard]] const replica_context& context() const { return context_; }
   [[nodiscard]] const std::map<shard_id, shard_replica>& replicas() const { return replicas_; }
-  [[nodiscard]] presence_log& presence() { return presence_; }
   /// The disk has been read, and every replica that has a vote has recovered.
   [[nodiscard]] bool recovered() const;
   /// The map says what each shard here may have lost, so a match that begins now is not blamed for it.
@@ -33,6 +32,12 @@ class replica_server {
 
   /// `date` gives the cluster time before which this replica of a shard holds every confirmed write, or 0.
   void ask_date(std::function<millis(shard_id)> date) { date_of_ = std::move(date); }
+
+  /// `send` gets each query about presence with its reply, so that it can add what this machine's viewers
+  /// show.
+  void send_presence_by(std::function<void(node_id, const wire::batch&, wire::reply)> send) {
+    send_presence_ = std::move(send);
+  }
 
   /// The highest version of the session that is reserved here; 0 if none is known.
   [[nodiscard]] std::uint64_t highest_version(const session_claims& session);
@@ -66,6 +71,7 @@ class replica_server {
   copy_counter copies_{context_.clock};
   std::map<shard_id, shard_replica> replicas_;
   std::function<millis(shard_id)> date_of_;
+  std::function<void(node_id, const wire::batch&, wire::reply)> send_presence_;
   std::function<void(shard_id)> on_loss_;
   std::function<void(shard_id, node_id)> on_reporter_;
 };

@@ -20,10 +20,17 @@ constexpr millis listing_poll_ms = 50;
 
 }  // namespace
 
+std::optional<totals> readable_totals(const monotonic_totals& counted, const cluster::map_view& view,
+                                      const cluster::cluster_clock& time, match_id match) {
+  const std::optional<millis> now_ms = time.earliest_ms();
+  std::optional<totals> found = now_ms ? counted.totals_of(match, *now_ms) : std::nullopt;
+  return found && (found->is_final || !impressions_lost(view.map().losses(), match, std::nullopt))
+             ? found
+             : std::nullopt;
+}
+
 std::optional<totals> accounts_reader::totals_of(match_id match) const {
-  const std::optional<millis> now_ms = time_.earliest_ms();
-  std::optional<totals> found = now_ms ? counted_.totals_of(match, *now_ms) : std::nullopt;
-  return found && (found->is_final || !lost(match, std::nullopt)) ? found : std::nullopt;
+  return readable_totals(counted_, view_, time_, match);
 }
 
 std::optional<std::uint64_t> accounts_reader::lost(match_id match, std::optional<shard_id> shard) const {

@@ -7,6 +7,10 @@
 
 namespace touchline::sessions {
 
+/// As accounts::totals_of.
+std::optional<totals> readable_totals(const monotonic_totals& counted, const cluster::map_view& view,
+                                      const cluster::cluster_clock& time, match_id match);
+
 class accounts_reader final : public accounts {
  public:
   accounts_reader(const session_context& context, quorum_client& quorum, const monotonic_totals& counted,

@@ -148,6 +148,7 @@ void totals_reporter::on_broadcast(std::string_view bytes) {
     server_.compare_stamp(own->second);
   }
   totals_.take(broadcast.totals(), *now_ms);
+  on_totals_();
   overdue_ = {broadcast.overdue_shards().begin(), broadcast.overdue_shards().end()};
 }
 

@@ -28,6 +28,8 @@ class totals_reporter {
   /// `add` puts into each report what else this edge has for the origins. One that has no row reports too.
   void on_report(std::function<void(wire::report&)> add) { on_report_ = std::move(add); }
 
+  void on_totals(std::function<void()> on_change) { on_totals_ = std::move(on_change); }
+
   /// Call it several times a second.
   void tick();
 
@@ -66,6 +68,7 @@ class totals_reporter {
   millis reported_ms_ = 0;
   bool report_due_ = false;
   std::function<void(wire::report&)> on_report_;
+  std::function<void()> on_totals_ = [] {};
 
   monotonic_totals totals_;
   std::set<shard_id> overdue_;
