@@ -82,7 +82,7 @@ These were rejected by arithmetic, for 40 sites of 25.
 | Ticks at gateways, with no waves | Six hops then wait for six ticks, which takes a write past the second in which it needs no roll call. |
 | Send the rounds of shards that it keeps through gateways too | Fewer links, but that is the path of every failover, and one such shard costs 3 messages a second directly and 12 through gateways. |
 
-Members' records still use their own gateways, which are spread over the whole site, since a surge of joins should not pass three machines.
+Members' records kept their own gateways at first. [Joins and changes](joins-and-changes-share-envelopes.md) came later.
 
 ## What went wrong
 
@@ -96,4 +96,4 @@ Members' records still use their own gateways, which are spread over the whole s
 
 ## What is left
 
-Replies are 32 of the calm 72, because POSTs make 2.5 rounds a second and a repair often needs a second exchange for the flush. Writes of deliveries, ad ballots and preference changes use the gateways, but not the waves.
+Replies are 32 of the calm 72, because POSTs make 2.5 rounds a second and a repair often needs a second exchange for the flush.

@@ -125,7 +125,9 @@ class mesh final : public transport, public mesh_connection::observer {
     if (!context_.options.admits(from) || !context_.options.may_send(from, on)) {
       mesh_metrics::dropped(from, "not_allowed");
     } else if (rank < receivers_.size() && receivers_[rank]) {
-      context_.metrics.received(on, bytes.size());
+      if (from != context_.options.self) {
+        context_.metrics.received(on, bytes.size());
+      }
       receivers_[rank](from, bytes);
     }
   }

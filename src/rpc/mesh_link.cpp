@@ -53,8 +53,10 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
     ++mesh_.losses[peer_];
     return false;
   }
-  mesh_.metrics.sent(on, size);
   const bool to_self = peer_ == mesh_.options.self;
+  if (!to_self) {
+    mesh_.metrics.sent(on, size);
+  }
   const millis delay_ms = mesh_.options.delay_ms_to && !to_self ? mesh_.options.delay_ms_to(peer_) : 0;
   if (may_write() && waiting_.size() == 0 && delay_ms <= 0) {
     write(on, parts);

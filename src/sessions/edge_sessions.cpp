@@ -23,7 +23,7 @@ class edge_sessions_impl final : public edge_sessions {
         replicas_(closing_final_matches(context), shards_, channel_, quorum_, *disk_, limits),
         reporter_(replicas_, context.view, context.time, gossip, context.highest_match),
         accounts_(context, quorum_, reporter_.totals(), revocations_),
-        loops_(context, inbox, gossip, channel_, shards_, quorum_, replicas_),
+        loops_(context, inbox, channel_, shards_, quorum_, replicas_),
         timer_(context.clock) {
     metrics();
     reporter_.on_totals([this] { loops_.tell_totals(reporter_.totals()); });

@@ -23,7 +23,13 @@ struct edge_work {
   std::size_t failed_posts = 0;
   double post_ms = 0;
   double first_lease_ms = 0;
-  millis totals_age_ms = 0;  // the worst
+  millis totals_age_ms = 0;      // the worst
+  std::vector<millis> calls_ms;  // of joins and changes, in order
+  std::size_t failed_calls = 0;
+
+  [[nodiscard]] millis call_ms(std::size_t percent) const {
+    return calls_ms.empty() ? 0 : calls_ms[(calls_ms.size() - 1) * percent / 100];
+  }
 };
 
 class watched_network {
@@ -107,12 +113,16 @@ class watched_network {
     seen_.to_origins /= static_cast<double>(seconds) * edges;
     seen_.post_ms /= std::max(posts_, 1);
     seen_.first_lease_ms /= std::max(first_leases_, 1);
+    std::ranges::sort(seen_.calls_ms);
     return seen_;
   }
 
   sim_cluster cluster;
   fake_world& world = cluster.world;
   bool churning = false;  // each edge takes a viewer of a shard that it keeps, ten times a second
+  // A second, at each edge.
+  double joins = 0;
+  double changes = 0;
 
  private:
   struct viewer {
@@ -164,6 +174,8 @@ class watched_network {
           post(edge, each.session, segment);
         }
       }
+      at_random(joins, [this, edge] { join(edge); });
+      at_random(changes, [this, edge] { change(edge); });
       if (churning && !kept_[edge].empty()) {
         add_viewer(edge, kept_[edge][world.random() % kept_[edge].size()], false);
       }
@@ -172,6 +184,36 @@ class watched_network {
       seen_.totals_age_ms =
           std::max(seen_.totals_age_ms, true_wall_offset_ms + world.now_ms() - totals->complete_as_of_ms);
     }
+  }
+  /// Within the next step.
+  void at_random(double per_s, const std::function<void()>& act) {
+    for (int made = 0; made < per_s / 10 && world.chance((per_s / 10) - made); ++made) {
+      world.at(world.now_ms() + world.between(0, 99), act);
+    }
+  }
+  void count_call(millis since_ms, bool succeeded) {
+    seen_.calls_ms.push_back(world.now_ms() - since_ms);
+    seen_.failed_calls += succeeded ? 0 : 1;
+  }
+  void join(node_id edge) {
+    cluster[edge].edge->admit({.match = 1,
+                               .member = world.random(),
+                               .session = {0, 0, world.random()},
+                               .max_sessions = 5,
+                               .layout = sessions::member_layout::for_new_match(cluster.map().shards_size())},
+                              [this, since_ms = world.now_ms()](const sessions::admission_result& result) {
+                                count_call(since_ms, result.status == sessions::admission_status::admitted);
+                              });
+  }
+  void change(node_id edge) {
+    const viewer& changing = viewers_[edge][world.random() % viewers_[edge].size()];
+    const session_claims session{.session = {changing.session.session.shard, 0, world.random()}, .match = 1};
+    cluster[edge].edge->change(
+        session,
+        {.choice = {1, 1, 1}, .attempt = sessions::attempt_id{1, 1}, .arrived_ms = world[edge].now_ms()},
+        [this, since_ms = world.now_ms()](const sessions::preferences_result& result) {
+          count_call(since_ms, result.status == sessions::outcome::confirmed);
+        });
   }
   void post(node_id edge, const session_claims& session, segment_number segment) {
     cluster[edge].edge->record(session, {{segment, 0, 0}},
@@ -232,6 +274,26 @@ TEST(ConstantWork, ASlowNetworkAddsFewMessagesAndTotalsKeepComing) {
   EXPECT_LE(after.messages, 1.1 * calm.messages);
 }
 
+TEST(ConstantWork, ChangesOfPreferencesRideOnKeepalivesOnceTheyAreMany) {
+  watched_network net(8, 2);
+  const edge_work calm = net.measure(3);
+  net.changes = 30;
+  net.world.run_for(1000);
+  const edge_work goal = net.measure(3);
+  EXPECT_LE(goal.messages, 1.6 * calm.messages);
+  EXPECT_EQ(goal.failed_calls, 0);
+  EXPECT_LT(goal.call_ms(99), 800);
+}
+
+TEST(ConstantWork, ASurgeOfJoinsSharesTheGatewaysEnvelopes) {
+  watched_network net(8, 6);
+  net.joins = 60;
+  const edge_work surge = net.measure(2);
+  EXPECT_LE(surge.messages, 330);
+  EXPECT_EQ(surge.failed_calls, 0);
+  EXPECT_LT(surge.call_ms(99), 700);
+}
+
 TEST(ConstantWork, ReplicasTakeTurnsAtAShardThatIsOverdue) {
   sim_cluster cluster(1, {.sites = 7});
   ASSERT_LT(cluster.world.run_until([&] { return cluster.settled(); }, 5000), 5000);
@@ -263,6 +325,27 @@ void print_work(std::string_view story, const edge_work& work) {
              work.post_ms, work.failed_posts, work.first_lease_ms,
              static_cast<double>(work.totals_age_ms) / 1000);
   static_cast<void>(std::fflush(stdout));
+}
+
+void print_calls(std::string_view story, const edge_work& work) {
+  fmt::print("| {} | {:.0f} ({:.0f}) | {:.0f} ({}) | {}, {} | {} of {} |\n", story, work.messages,
+             work.most_messages, work.links, work.most_links, work.call_ms(50), work.call_ms(99),
+             work.failed_calls, work.calls_ms.size());
+  static_cast<void>(std::fflush(stdout));
+}
+
+TEST(ConstantWork, DISABLED_WithJoinsAndChanges) {
+  watched_network net(20, 25);
+  print_calls("Calm", net.measure(2));
+  net.changes = 12;
+  net.world.run_for(2000);
+  print_calls("12 changes a second", net.measure(2));
+  net.changes = 0;
+  net.world.run_for(1000);
+  for (const double joins : {1, 6, 60}) {
+    net.joins = joins;
+    print_calls(fmt::format("{} joins a second", joins), net.measure(3));
+  }
 }
 
 TEST(ConstantWork, DISABLED_ThroughFaults) {

@@ -157,7 +157,7 @@ void ad_ballots::send(shard_id shard, match_id match, shared_call call) {
       stored ? each.next(each.held) : each.open.done({ads_status::no_quorum});
     }
   };
-  quorum_.call(shard, std::move(batch), {.on_answer = count, .on_stored = go_on});
+  quorum_.call(shard, std::move(batch), {.on_answer = count, .on_stored = go_on, .can_wait = true});
 }
 
 }  // namespace touchline::sessions

@@ -81,11 +81,12 @@ void beacon_turns::read(const destination& from, std::vector<asker> askers) {
       each.done(due);
     }
     if (!taken.records().empty()) {
-      quorum_.call(from.shard, std::move(taken), {.on_stored = [](bool /*stored*/) {}});
+      quorum_.call(from.shard, std::move(taken), {.on_stored = [](bool /*stored*/) {}, .can_wait = true});
     }
   };
-  quorum_.call(from.shard, std::move(batch),
-               {.on_answer = learn, .on_read = hand_out, .timeout_ms = beacon_read_timeout_ms});
+  quorum_.call(
+      from.shard, std::move(batch),
+      {.on_answer = learn, .on_read = hand_out, .timeout_ms = beacon_read_timeout_ms, .can_wait = true});
 }
 
 }  // namespace touchline::sessions

@@ -25,6 +25,7 @@ void control_link::call(shard_id shard, wire::batch batch, call_handlers handler
                      .batch = std::move(batch),
                      .ends_ms = clock_.now_ms() + handlers.timeout_ms,
                      .pace = handlers.pace,
+                     .can_wait = handlers.can_wait,
                      .wants_answers = handlers.on_answer != nullptr};
   for (const call_step step : call_steps) {
     if (handlers.*step) {

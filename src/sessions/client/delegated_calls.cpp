@@ -37,17 +37,15 @@ std::function<void(bool)> step(const std::shared_ptr<coordinated_call>& call, bo
 }  // namespace
 
 delegated_calls::delegated_calls(util::scheduler& clock, rpc_channel& channel, const shard_table& shards,
-                                 const cluster::map_view& view, const cluster::gossip& site)
-    : quorum_client(clock, channel, shards),
-      clock_(clock),
-      channel_(channel),
-      shards_(shards),
-      view_(view),
-      site_(site) {
+                                 const cluster::map_view& view)
+    : quorum_client(clock, channel, shards), clock_(clock), channel_(channel), shards_(shards), view_(view) {
   channel_.on_request(wire::request::kDelegated, std::bind_front(&delegated_calls::coordinate, this));
 }
 
 void delegated_calls::call(shard_id shard, wire::batch batch, call_handlers handlers) {
+  if (handlers.pace == wire::joining && calls_.empty() && !has_calls()) {
+    handlers.pace = wire::at_once;  // while joins come one at a time, waiting would gather nobody
+  }
   const cluster::shard_entry* entry = shards_.find(shard);
   if (!entry || is_member(*entry, view_.self())) {
     quorum_client::call(shard, std::move(batch), std::move(handlers));
@@ -78,10 +76,8 @@ void delegated_calls::ask_next(open_call& call) {
   if (!coordinator) {
     return;
   }
-  const node_id gateway = gateway_to(*coordinator, call);
   include(call.asked, *coordinator);
-  include(call.asked, gateway);
-  channel_.send_through(gateway, *coordinator, call.request);
+  channel_.send(*coordinator, call.request);
 
   millis farthest_ms = 0;
   for (const node_id replica : shards_.find(call.request.shard())->replicas()) {
@@ -123,38 +119,15 @@ void delegated_calls::finish(call_ref call, const wire::delegated_result& outcom
 std::optional<node_id> delegated_calls::next_coordinator(const open_call& call) const {
   const node_list& replicas = shards_.find(call.request.shard())->replicas();
   node_set left;
-  for (int turn = 0; turn < replicas.size(); ++turn) {
-    const node_id replica = replicas[(static_cast<int>(view_.own_site()) + turn) % replicas.size()];
-    if (view_.knows(replica) && !holds(call.asked, replica)) {
-      left.push_back(replica);
-    }
-  }
-  const auto rank = [this](node_id replica) {
+  std::ranges::copy_if(replicas, std::back_inserter(left),
+                       [&](node_id replica) { return view_.knows(replica) && !holds(call.asked, replica); });
+  const auto rank = [this, &call](node_id replica) {
     const auto silent = passed_over_until_ms_.find(replica);
     return std::tuple(view_.node(replica).state() == cluster::dead || channel_.peers().unreachable(replica),
                       silent != passed_over_until_ms_.end() && clock_.now_ms() < silent->second,
-                      view_.node(replica).site() != view_.own_site());
+                      call.request.pace() != wire::joining && view_.node(replica).site() != view_.own_site());
   };
   return left.empty() ? std::nullopt : std::optional(std::ranges::min(left, {}, rank));
-}
-
-/// A gateway that has been tried may be what is silent, so the next takes over.
-node_id delegated_calls::gateway_to(node_id coordinator, const open_call& call) const {
-  if (view_.node(coordinator).site() == view_.own_site()) {
-    return coordinator;
-  }
-  const std::vector<node_id>& machines = view_.machines_of(view_.own_site());
-  for (std::size_t step = 0; step < machines.size(); ++step) {
-    const node_id machine = machines[(coordinator + step) % machines.size()];
-    if (machine == view_.self()) {
-      break;
-    }
-    if (view_.node(machine).state() == cluster::active && site_.alive(machine) &&
-        !channel_.peers().unreachable(machine) && !holds(call.asked, machine)) {
-      return machine;
-    }
-  }
-  return coordinator;
 }
 
 millis delegated_calls::round_trip_ms(node_id from, node_id to) const {

@@ -1,9 +1,8 @@
 // Calls to shards that this machine has nothing else to do with, such as those that hold members' records.
-// Made directly, they would give every edge a link to every replica.
 //
 // One of the shard's replicas, the *coordinator*, makes the call over the links that it has anyway, and sends
-// back the outcome. Sites take turns at which replica they ask, and each reaches it through one of its own
-// machines, the *gateway*. So a coordinator has a link from a fifth of the sites, and a gateway has a few.
+// back the outcome. So the gateways pass one request and one reply, and not five and ten. Joins ask the home
+// first, so that they all share its envelopes to the other replicas.
 //
 // Any replica can coordinate, so after a silence the next is asked too. The batch may then be merged twice,
 // which rules out reservations.
@@ -12,7 +11,6 @@
 #include <list>
 #include <map>
 
-#include "cluster/gossip.h"
 #include "sessions/client/quorum_client.h"
 
 namespace touchline::sessions {
@@ -20,7 +18,7 @@ namespace touchline::sessions {
 class delegated_calls final : public quorum_client {
  public:
   delegated_calls(util::scheduler& clock, rpc_channel& channel, const shard_table& shards,
-                  const cluster::map_view& view, const cluster::gossip& site);
+                  const cluster::map_view& view);
 
   void call(shard_id shard, wire::batch batch, call_handlers handlers) override;
 
@@ -32,7 +30,7 @@ class delegated_calls final : public quorum_client {
     wire::request request;
     call_handlers handlers;
     millis began_ms = 0;
-    node_set asked;  // coordinators and gateways
+    node_set asked;
     std::optional<rpc_channel::address> reply_to;
     rpc::retry_state retries;
     util::timer hedge_timer;
@@ -44,7 +42,6 @@ class delegated_calls final : public quorum_client {
   void hedge(open_call& call);
   void finish(call_ref call, const wire::delegated_result& outcome);
   [[nodiscard]] std::optional<node_id> next_coordinator(const open_call& call) const;
-  [[nodiscard]] node_id gateway_to(node_id coordinator, const open_call& call) const;
   [[nodiscard]] millis round_trip_ms(node_id from, node_id to) const;
   void coordinate(node_id from, const wire::request& request);
 
@@ -52,7 +49,6 @@ class delegated_calls final : public quorum_client {
   rpc_channel& channel_;
   const shard_table& shards_;
   const cluster::map_view& view_;
-  const cluster::gossip& site_;
   rpc::retry_budget budget_;
   std::list<open_call> calls_;
   millis usual_ms_ = 0;                             // a moving average of how long calls take

@@ -64,14 +64,17 @@ void delivery_writer::mark(const place& where, bool unstored) {
 }
 
 void delivery_writer::send_mark(const pending_mark& pending) {
-  quorum_.call(pending.shard, pending.batch, {.on_stored = [this, pending](bool stored) {
-                 if (stored) {
-                   metrics().pending_deliveries.Decrement();
-                 } else {
-                   failed_marks_.push_back(pending);
-                   schedule();
-                 }
-               }});
+  quorum_.call(pending.shard, pending.batch,
+               {.on_stored =
+                    [this, pending](bool stored) {
+                      if (stored) {
+                        metrics().pending_deliveries.Decrement();
+                      } else {
+                        failed_marks_.push_back(pending);
+                        schedule();
+                      }
+                    },
+                .pace = wire::routine});
 }
 
 void delivery_writer::hold_mark(const place& where) {
@@ -126,16 +129,18 @@ void delivery_writer::write(const place& where, unstored due) {
          record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
   }
   quorum_.call(where.first, std::move(batch),
-               {.on_stored = [this, where, sent = std::move(due)](bool stored) {
-                 if (stored) {
-                   release_mark(where);
-                   for (const auto& done : sent.on_stored) {
-                     done();
-                   }
-                 } else {
-                   write_with_next(where, sent);
-                 }
-               }});
+               {.on_stored =
+                    [this, where, sent = std::move(due)](bool stored) {
+                      if (stored) {
+                        release_mark(where);
+                        for (const auto& done : sent.on_stored) {
+                          done();
+                        }
+                      } else {
+                        write_with_next(where, sent);
+                      }
+                    },
+                .can_wait = true});
 }
 
 /// So an outage of any length leaves a run or two for each session, and no backlog of batches.

@@ -162,6 +162,7 @@ class lease_table {
     segment_number horizon = 0;
     millis sent_ms = 0;
     wire::pace pace = wire::routine;
+    bool can_wait = false;
     std::string records;
     std::string idle;
     wire::draw_report drawn;

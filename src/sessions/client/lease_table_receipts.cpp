@@ -145,7 +145,8 @@ void lease_table::send_deferred(round& read) {
               .match = read.match,
               .horizon = read.horizon,
               .sent_ms = clock_.now_ms(),
-              .pace = wire::soon};
+              .pace = wire::soon,
+              .can_wait = true};
   for (auto& [index, queued] : std::exchange(read.deferred, {})) {
     if (auto posted = read.deferred_posted.extract(index)) {
       batch.posted[batch.acks.size()] = std::move(posted.mapped());

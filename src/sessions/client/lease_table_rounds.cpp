@@ -263,7 +263,8 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
                                learn_sharing(*sent, answer);
                              },
                          .timeout_ms = lease_ms,
-                         .pace = sent->pace};
+                         .pace = sent->pace,
+                         .can_wait = sent->can_wait};
   handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
     if (answered && on_renewed) {
       on_renewed();

@@ -11,18 +11,20 @@ namespace {
 
 /// A loop reads its mailbox between slices of other work, which are shorter than this.
 constexpr millis max_gathering_ms = 10;
+/// A call that leaves alone costs 8 messages or more, so there may be one a second, and 20 can be saved up.
+constexpr millis haste_cost_ms = 1000;
+constexpr millis saved_up_haste_ms = 20'000;
 
 }  // namespace
 
-loop_server::loop_server(const session_context& node, util::mailbox& inbox, const cluster::gossip& site,
-                         rpc_channel& channel, const shard_table& shards, quorum_client& quorum,
-                         replica_server& replicas)
+loop_server::loop_server(const session_context& node, util::mailbox& inbox, rpc_channel& channel,
+                         const shard_table& shards, quorum_client& quorum, replica_server& replicas)
     : clock_(node.clock),
       channel_(channel),
       quorum_(quorum),
       replicas_(replicas),
       relay_(node.clock, channel, shards, node.view),
-      delegated_(node.clock, channel, shards, node.view, site),
+      delegated_(node.clock, channel, shards, node.view),
       receipts_(node.clock, channel, shards, client_),
       beacons_(node.clock, channel, shards, node.view.self()),
       early_rounds_(node.clock, channel, shards),
@@ -59,8 +61,16 @@ void loop_server::call(posted_call posted) {
   }
 }
 
+bool loop_server::spend_on_haste() {
+  const millis now_ms = clock_.now_ms();
+  const millis until_ms = std::max(haste_spent_until_ms_, now_ms - saved_up_haste_ms) + haste_cost_ms;
+  haste_spent_until_ms_ = until_ms <= now_ms ? until_ms : haste_spent_until_ms_;
+  return until_ms <= now_ms;
+}
+
 void loop_server::send(posted_call posted) {
-  call_handlers handlers{.timeout_ms = posted.ends_ms - clock_.now_ms(), .pace = posted.pace};
+  call_handlers handlers{.timeout_ms = posted.ends_ms - clock_.now_ms(),
+                         .pace = posted.can_wait && !spend_on_haste() ? wire::routine : posted.pace};
   const auto& back = posted.from;
   const std::uint64_t id = posted.id;
   if (posted.wants_answers) {

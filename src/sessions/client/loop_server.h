@@ -32,6 +32,7 @@ struct posted_call {
   wire::batch batch;
   millis ends_ms = 0;
   wire::pace pace = wire::at_once;
+  bool can_wait = false;
   bool wants_answers = false;
   absl::InlinedVector<call_step, call_steps.size()> steps;
 };
@@ -44,9 +45,8 @@ struct silences {
 
 class loop_server {
  public:
-  loop_server(const session_context& node, util::mailbox& inbox, const cluster::gossip& site,
-              rpc_channel& channel, const shard_table& shards, quorum_client& quorum,
-              replica_server& replicas);
+  loop_server(const session_context& node, util::mailbox& inbox, rpc_channel& channel,
+              const shard_table& shards, quorum_client& quorum, replica_server& replicas);
 
   /// In the order of their indexes, and before any of them runs.
   void add_loop(util::address<control_link> link, util::address<lease_table> leases);
@@ -79,6 +79,7 @@ class loop_server {
   /// `make` runs on every loop.
   void gather_rounds(const std::function<void(lease_table&)>& make);
   void send_gathered();
+  [[nodiscard]] bool spend_on_haste();
   void send(posted_call posted);
   /// `answer` runs on the loop of the request's one session, and gives the reply to the function that it is
   /// passed. With no loop or no session, the reply is sent as it is.
@@ -104,6 +105,7 @@ class loop_server {
   std::size_t loops_awaited_ = 0;
   std::vector<posted_call> gathered_;
   util::timer gathering_{clock_};
+  millis haste_spent_until_ms_ = std::numeric_limits<millis>::min();
   std::uint64_t draw_reports_ = 0;
   bool told_silences_ = false;
   util::addressee<loop_server> self_;

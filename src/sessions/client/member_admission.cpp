@@ -29,7 +29,7 @@ class admission : public std::enable_shared_from_this<admission> {
     wire::batch batch = own_entry();
     batch.set_flush(wire::flush_now);
     quorum_.call(address_.shard, std::move(batch),
-                 {.on_answer = merge_answers(), .on_stored = then(&admission::added)});
+                 {.on_answer = merge_answers(), .on_stored = then(&admission::added), .pace = wire::joining});
   }
 
  private:
@@ -71,7 +71,7 @@ class admission : public std::enable_shared_from_this<admission> {
     }
     seen_.open.clear();
     quorum_.call(address_.shard, own_entry(),
-                 {.on_answer = merge_answers(), .on_read = then(&admission::read)});
+                 {.on_answer = merge_answers(), .on_read = then(&admission::read), .pace = wire::joining});
   }
 
   void read() {
@@ -171,7 +171,7 @@ class admission : public std::enable_shared_from_this<admission> {
               request_.match, address_,
               {.first_unclaimed = seen_.first_unclaimed, .erased = seen_.erased, .claimed = seen_.claimed},
               removed_),
-          {.on_read = [](bool /*answered*/) {}});
+          {.on_read = [](bool /*answered*/) {}, .pace = wire::joining});
     }
     done_(result);
   }
@@ -200,7 +200,8 @@ void admit_member(quorum_client& quorum, session_client& sessions, const admissi
 void announce_departure(quorum_caller& quorum, const session_claims& session) {
   wire::batch batch = batch_of(session.match, session.session);
   batch.set_query(wire::departure);
-  quorum.call(session.session.shard, std::move(batch), {.on_read = [](bool /*answered*/) {}});
+  quorum.call(session.session.shard, std::move(batch),
+              {.on_read = [](bool /*answered*/) {}, .can_wait = true});
 }
 
 }  // namespace touchline::sessions

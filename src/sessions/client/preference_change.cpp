@@ -51,7 +51,8 @@ class preference_change : public std::enable_shared_from_this<preference_change>
         {.on_answer = [self](const wire::answer& answer) { self->note_senders(answer); },
          .on_read = [self](bool granted) { self->granted_in_time_ = granted && self->still_wanted(); },
          .on_stored = [self](bool stored) { self->on_reserved(stored); },
-         .on_conflict = [self](const wire::conflict& conflict) { self->on_conflict(conflict); }});
+         .on_conflict = [self](const wire::conflict& conflict) { self->on_conflict(conflict); },
+         .can_wait = request_.attempt.has_value()});
   }
 
   /// The majority that grants this reservation meets that of each earlier one.
@@ -118,9 +119,11 @@ class preference_change : public std::enable_shared_from_this<preference_change>
     wire::batch batch = batch_of(session_.match, session_.session, {.chosen = chosen});
     batch.set_flush(wire::flush_now);
     context_.quorum.call(session_.session.shard, std::move(batch),
-                         {.on_stored = [chosen, done = std::move(done_)](bool written) {
-                           done({written ? outcome::confirmed : outcome::no_quorum, chosen});
-                         }});
+                         {.on_stored =
+                              [chosen, done = std::move(done_)](bool written) {
+                                done({written ? outcome::confirmed : outcome::no_quorum, chosen});
+                              },
+                          .can_wait = true});
   }
 
   change_context context_;

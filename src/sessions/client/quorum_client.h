@@ -32,6 +32,8 @@ struct call_handlers {
   /// Those that have not run by then are told false. This suits a request that somebody waits for.
   millis timeout_ms = 1500;
   wire::pace pace = wire::at_once;
+  /// For a viewer loop's call: it has that pace only within the machine's budget, and is routine beyond it.
+  bool can_wait = false;
 
   [[nodiscard]] bool finished() const { return !on_read && !on_stored && !on_all_answered; }
 };
@@ -55,6 +57,7 @@ class quorum_client : public quorum_caller {
   void call(shard_id shard, wire::batch batch, call_handlers handlers) override;
 
  protected:
+  [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
   void count_failure() { failures_.Increment(); }
 
  private:

@@ -20,13 +20,19 @@ struct pace_rule {
   millis patience_ms;  // beyond the round trip, for all the waits on a way through gateways
 };
 
+bool is_for_one_viewer(wire::pace pace) {
+  return pace == wire::at_once || pace == wire::joining;
+}
+
 pace_rule rule_of(wire::pace pace, bool panicking) {
-  if (panicking && pace != wire::at_once) {
+  if (panicking && !is_for_one_viewer(pace)) {
     return {80, 400, 1500};  // packets are what is short
   }
   switch (pace) {
     case wire::routine:
       return {40, 100, 450};
+    case wire::joining:
+      return {0, 60, 600};
     case wire::soon:
       return {0, 30, 250};
     default:
@@ -134,11 +140,6 @@ void rpc_channel::send(node_id to, const wire::request& request) {
   send_along(route_to(to), request, rpc::lane::control);
 }
 
-void rpc_channel::send_through(node_id gateway, node_id to, wire::request request) {
-  send_along(gateway == to ? cluster::route{to} : cluster::route{gateway, to}, std::move(request),
-             rpc::lane::control);
-}
-
 void rpc_channel::send_by_origin(node_id origin, node_id to, std::uint32_t turn, wire::request request) {
   send_along(direct_.route_by_origin(to, origin, turn), std::move(request), rpc::lane::control);
 }
@@ -189,7 +190,8 @@ void rpc_channel::post(node_id to, wire::reply reply, rpc::lane lane, millis gat
 }
 
 millis rpc_channel::due_ms(node_id to, wire::pace pace, millis gather_ms) {
-  if (const auto keepalive_ms = next_keepalive_ms(to); keepalive_ms && panicking_ && pace != wire::at_once) {
+  if (const auto keepalive_ms = next_keepalive_ms(to);
+      keepalive_ms && panicking_ && !is_for_one_viewer(pace)) {
     return *keepalive_ms;
   }
   const pace_rule rule = rule_of(to == view_.self() ? wire::at_once : pace, panicking_);

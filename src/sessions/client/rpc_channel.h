@@ -77,8 +77,6 @@ class rpc_channel final : public cluster::keepalive_cargo {
   void send(node_id to, wire::reply reply);
   /// It leaves with the next message to that peer, or within 80 ms.
   void send_soon(node_id to, wire::reply reply);
-  /// For a caller that has chosen the gateway. It may be the destination itself.
-  void send_through(node_id gateway, node_id to, wire::request request);
   void send_by_origin(node_id origin, node_id to, std::uint32_t turn, wire::request request);
   /// For repairs and exports: large ones take the bulk connection, where they cannot hold up a lease.
   void send_bulk(node_id to, wire::request request);
