@@ -52,11 +52,11 @@ groups:
           summary: "{{ $labels.node }} hears {{ $value }} edges only through other origins. Mend its links to them."
 
       - alert: TouchlineCdnFailing
-        expr: max(touchline_cdn_failing) > 0
+        expr: max by (cdn) (touchline_cdn_failing) > 0
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "The CDN gives some edges no segments, so joins go by the links alone. Check it, and its secrets."
+          summary: "The CDN {{ $labels.cdn }} gives some edges no segments, so they send nobody there. Check it, and its secrets."
 
       - alert: TouchlineShardsShort
         expr: quantile(0.5, touchline_short_shards) > 0

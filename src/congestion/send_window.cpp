@@ -140,8 +140,10 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   }
   idle_from_ms_ = now_ms + model_.allowed_ms(trip_ms_);
   const std::size_t ahead_bytes = in_flight();
-  stats_.bytes += bytes;
-  stats_.segment_bytes += traffic == traffic_class::pointer ? 0 : bytes;
+  if (traffic != traffic_class::spare) {
+    stats_.bytes += bytes;
+    stats_.segment_bytes += traffic == traffic_class::pointer ? 0 : bytes;
+  }
   sent_ += bytes;
   // Pairs need both of their responses probed, which costs little beside sending a large one.
   const bool may_pair =

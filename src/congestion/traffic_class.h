@@ -14,6 +14,8 @@ enum class traffic_class : std::uint8_t {
   /// A segment's boxes, which say where its media is. Everyone gets one at once, so they can fill a link.
   /// That media counts the same when the CDN fetches it.
   pointer,
+  /// It was sent in time that segments left spare, so it is no part of what viewers cost.
+  spare,
 };
 
 }  // namespace touchline::congestion

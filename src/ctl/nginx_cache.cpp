@@ -23,6 +23,11 @@ map $arg_key $touchline_secret {{
 {servers}  keepalive 32;
 }}
 
+# A miss goes first to the edge that gave out its URL.
+{own_upstreams}map $arg_edge $touchline_upstream {{
+  default touchline_edges;
+{upstream_names}}}
+
 server {{
   listen {listen};
 {tls}  keepalive_requests 100000;
@@ -39,12 +44,19 @@ server {{
   proxy_read_timeout 700ms;
   proxy_next_upstream error timeout http_503;
 {upstream_tls}
+  secure_link $arg_token,$arg_expires;
+  secure_link_md5 "$touchline_secret$uri$secure_link_expires";
+
   location / {{ return 404; }}
   location /v1/shared/ {{
-    secure_link $arg_token,$arg_expires;
-    secure_link_md5 "$touchline_secret$uri$secure_link_expires";
     if ($secure_link != 1) {{ return 403; }}
-    proxy_pass {scheme}://touchline_edges;
+    proxy_pass {scheme}://$touchline_upstream;
+  }}
+  # A composite waits for time that the edge's own viewers leave spare.
+  location ~ ^/v1/shared/.*/c {{
+    if ($secure_link != 1) {{ return 403; }}
+    proxy_read_timeout 4s;
+    proxy_pass {scheme}://$touchline_upstream;
   }}
 }}
 )";
@@ -87,7 +99,27 @@ std::vector<upstream> usable_edges(const cluster::settings_file& file,
 struct server_lines {
   std::string servers;
   std::string names;  // a map from the address that is being tried to its certificate's name
+  std::string own_upstreams;
+  std::string upstream_names;
 };
+
+/// Each edge has a group of its own, with the next edges that are in two other sites as its backups.
+void add_own_upstreams(const std::vector<upstream>& edges, const std::vector<std::string>& addresses,
+                       server_lines& lines) {
+  constexpr std::size_t sites_in_group = 3;
+  for (std::size_t own = 0; own < edges.size(); ++own) {
+    std::string servers;
+    std::set<std::string> sites;
+    for (std::size_t step = 0; step < edges.size() && sites.size() < sites_in_group; ++step) {
+      if (const std::size_t each = (own + step) % edges.size(); sites.insert(edges[each].edge->site).second) {
+        servers += fmt::format("  server {}{} max_fails=0;\n", addresses[each], step == 0 ? "" : " backup");
+      }
+    }
+    const std::uint32_t id = edges[own].edge->id;
+    lines.own_upstreams += fmt::format("upstream touchline_edge_{} {{\n{}  keepalive 32;\n}}\n", id, servers);
+    lines.upstream_names += fmt::format("  {0} touchline_edge_{0};\n", id);
+  }
+}
 
 /// nginx comes to try its failed servers one after another, whatever their order. So that a silent site costs
 /// a fetch only one wait, each site has one server, and every edge is a backup that nginx never gives up on.
@@ -95,6 +127,7 @@ server_lines list_servers(const std::vector<upstream>& edges, const resolver& ad
   const std::string& usual_name = edges.front().trust.name;
   server_lines lines;
   std::set<std::string> sites;
+  std::vector<std::string> addresses;
   for (const auto& [edge, trust] : edges) {
     std::string address = cluster::host_and_port(edge->host, edge->port);
     if (trust.name != usual_name) {
@@ -110,7 +143,9 @@ server_lines list_servers(const std::vector<upstream>& edges, const resolver& ad
       lines.servers += fmt::format("  server {};\n", address);
     }
     lines.servers += fmt::format("  server {} backup max_fails=0;\n", address);
+    addresses.push_back(address);
   }
+  add_own_upstreams(edges, addresses, lines);
   if (!usual_name.empty()) {
     lines.names =
         fmt::format("map $upstream_addr $touchline_edge_name {{\n  volatile;\n  default {};\n{}}}\n\n",
@@ -136,7 +171,7 @@ std::string nginx_cache_settings(const cluster::settings_file& file, const nginx
   const cluster::secrets_file secrets = cluster::read_operators_secrets(file.resolve(file.keys_dir));
   const std::vector<upstream> edges = usable_edges(file, options.left_out);
   const bool edges_use_tls = !edges.front().trust.name.empty();
-  auto [servers, names] = list_servers(edges, options.addresses_of);
+  auto [servers, names, own_upstreams, upstream_names] = list_servers(edges, options.addresses_of);
   if (const std::size_t others = edges_of(file, options.left_out).size() - edges.size(); others > 0) {
     servers += fmt::format("  # {} more edges are left out, as their scheme or authority differs.\n", others);
   }
@@ -152,7 +187,8 @@ std::string nginx_cache_settings(const cluster::settings_file& file, const nginx
       options.certificate_file, options.key_file);
   const std::string token = secrets.text("cdn_token");
   return fmt::format(layout, fmt::arg("folder", options.folder), fmt::arg("servers", servers),
-                     fmt::arg("names", names),
+                     fmt::arg("names", names), fmt::arg("own_upstreams", own_upstreams),
+                     fmt::arg("upstream_names", upstream_names),
                      fmt::arg("listen", listen + (https ? " ssl" : "") + " backlog=65535"),
                      fmt::arg("tls", https ? tls : ""), fmt::arg("token", quotable(token, "cdn_token")),
                      fmt::arg("upstream_tls", edges_use_tls ? upstream_tls(edges.front().trust.ca_file) : ""),

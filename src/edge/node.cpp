@@ -6,6 +6,7 @@
 #include "admin/status.h"
 #include "cluster/witness.h"
 #include "edge/balancing.h"
+#include "edge/cdn/cdn_probe.h"
 #include "edge/monitoring/loop_monitor.h"
 #include "edge/routes/backup_routes.h"
 #include "edge/routes/match_lookup.h"
@@ -72,6 +73,7 @@ class node final {
           "this host's keys have no cdn_secret; run 'touchline keys', and copy its folder again");
     }
     make_viewer_servers();
+    probe_cdn();
     if (!context.settings.agent_listen.empty()) {
       agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge()); });
     }
@@ -120,6 +122,22 @@ class node final {
       });
       monitor_.add(servers_[index++]->viewers().address());
     }
+  }
+
+  void probe_cdn() {
+    const cluster::node_settings& settings = context_.settings;
+    if (settings.cdn.url.empty()) {
+      return;
+    }
+    cdn_probe_.emplace(context_.loop, *feed_, context_.time,
+                       cdn_signer(settings.cdn, [&settings] { return settings.secrets.cdn_secret; }),
+                       settings.ca_file, [this](bool working) {
+                         for (const auto& server : servers_) {
+                           server->viewers().address().post([working](viewer_loop& own) {
+                             own.core().context().cdn.set_working(working);
+                           });
+                         }
+                       });
   }
 
   // What has yet to move to the control core is still in the one viewer loop's.
@@ -237,6 +255,7 @@ class node final {
   admin::routes operations_;
   std::vector<std::unique_ptr<viewer_server>> servers_;
   std::optional<balancer_agent> agent_;
+  std::optional<cdn_probe> cdn_probe_;
 };
 
 }  // namespace

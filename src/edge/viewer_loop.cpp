@@ -80,7 +80,7 @@ viewer_loop::viewer_loop(const control_parts& control, loop_index place, util::s
                std::bind_front(&viewer_loop::handle_other, this)}),
       self_(clock, inbox, *this) {
   if (!control.settings.cdn.url.empty()) {
-    shared_route_.emplace(edge_, core_.segments().cache(), core_.segments().spare(), known.secrets());
+    shared_route_.emplace(edge_, core_.segments(), known.secrets());
   }
   known.watch([this](const feed::match& match) { playlists_.match_changed(match); });
 }

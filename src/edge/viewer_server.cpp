@@ -66,9 +66,6 @@ viewer_server::viewer_server(const control_parts& control, loop_index place, io:
                    viewers_.core().context().renditions) {
   stolen_time_reader_.every(segment_period_ms, [this] { window().set_stolen_share(stolen_.take_share()); });
   viewers_.reach_ad_servers_by(ads::getter_on(events));
-  if (!control.settings.cdn.url.empty()) {
-    cdn_probe_.emplace(events, viewers_.core().context(), control.settings.cdn.url, control.settings.ca_file);
-  }
 }
 
 }  // namespace touchline::edge

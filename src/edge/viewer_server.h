@@ -1,7 +1,6 @@
 // A viewer loop with its sockets: one of the HTTP servers that share the edge's port.
 #pragma once
 
-#include "edge/cdn/cdn_probe.h"
 #include "edge/load/kept_withdrawals.h"
 #include "edge/viewer_loop.h"
 #include "http/server_group.h"
@@ -40,7 +39,6 @@ class viewer_server final : viewer_link {
   http::http_server server_;  // before the rest, so that it outlives every response handle
   viewer_loop viewers_;
   kept_withdrawals withdrawals_;
-  std::optional<cdn_probe> cdn_probe_;
 };
 
 }  // namespace touchline::edge

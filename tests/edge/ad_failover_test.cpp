@@ -296,8 +296,6 @@ TEST(ad_failover, each_edge_asks_once_however_often_the_viewer_moves) {
 struct ads_beside_a_cdn : match_with_ads {
   ads_beside_a_cdn() : match_with_ads(1, std::nullopt, true) {
     put_plan(R"({"ads":[{"creative":"house"}]})");
-    cluster.edges[0].feed.in_each_seal.set_sealed_ms(cluster.edges[0].host.wall_ms() +
-                                                     1'000'000);  // no URL expires
     settle_at(0);
   }
   void watch_by_cdn() {
@@ -461,23 +459,22 @@ TEST(ad_subtitles, none_lies_over_an_ad_whatever_the_edge_has_sent_or_fetched) {
   }
 }
 
-/// A viewer who cannot use that CDN gets its ads all the same.
-TEST(ad_subtitles, they_go_on_at_every_edge_if_the_cdn_carries_all_video_known_issue_even_over_an_ad) {
+TEST(ad_subtitles, a_cdns_viewer_gets_its_ad_from_there_and_no_edge_puts_subtitles_over_it) {
   ads_beside_a_cdn match;
   for (simulated_edge& edge : match.cluster.edges) {
     model::cue& cue = *edge.feed.in_each_seal.add_subtitles()->add_cues();
     cue.set_end_ms(3'600'000);
     cue.set_text("What a save!");
   }
+  match.cluster.edges[0].core.context().cdn.set_working(true);
   match.begin_break();
-  match.watch_by_cdn();
-  ASSERT_EQ(match.watch(1), "house");
+  const auto got = match.get(0, match.next++, "cdn=1");
+  EXPECT_THAT(got.headers, ::testing::ContainsRegex("Touchline-Video: .*/a0-2/"));
+  EXPECT_THAT(got.viewer_box, ::testing::AllOf(HasSubstr("receipt"), HasSubstr("house")));
   match.cluster.world.run_for(2 * segment_period_ms);
   for (const node_id at : {0, 1, 2}) {
-    EXPECT_THAT(match.get_subtitles(at, match.next - 2), HasSubstr("What")) << at;
+    EXPECT_THAT(match.get_subtitles(at, match.next - 1), Not(HasSubstr("What"))) << at;
   }
-  const std::string over_the_ad = match.get_subtitles(1, match.next - 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(over_the_ad, Not(HasSubstr("What"))), "");
 }
 
 /// The segments that were due within 3 s of its join are left to the session that it replaced.

@@ -23,7 +23,6 @@ struct cdn_queue : ::testing::Test {
       return hash == "sound" ? sound : machine.feed.base;
     };
     model::seal& each = machine.feed.in_each_seal;
-    each.set_sealed_ms(machine.host.wall_ms() + 100'000);  // so that no URL expires
     for (const bool is_sound : {false, true}) {
       model::track& track = *each.add_tracks();
       track.set_kind(is_sound ? model::audio_track : model::video_track);

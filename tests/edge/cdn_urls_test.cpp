@@ -1,47 +1,62 @@
-#include "edge/cdn/cdn_urls.h"
+#include <gmock/gmock.h>
 
-#include <gtest/gtest.h>
+#include "edge/cdn/cdn_signer.h"
+#include "edge/cdn/shared_object.h"
 
 namespace touchline::edge {
 namespace {
 
 model::seal sealed_at(millis sealed_ms) {
   model::seal sealed;
-  sealed.set_match(1);
-  sealed.set_number(3);
-  sealed.set_duration_ms(2000);
   sealed.set_sealed_ms(sealed_ms);
   return sealed;
 }
 
 // The token was made with Python's hmac.
 TEST(cdn_urls, can_be_signed_with_an_hmac_that_lets_a_player_add_parameters) {
-  EXPECT_EQ(signed_query("hmac-sha256", "secret", "/v1/shared/1/2/0/3.m4s", 1'800'000'000),
+  const cdn_signer signer({.url = "https://cdn", .signing = "hmac-sha256"}, [] { return "secret"; });
+  EXPECT_EQ(signer.url_of("/v1/shared/1/2/0/3.m4s", 1'800'000'000'000 - cdn_url_lifetime_ms),
+            "https://cdn/v1/shared/1/2/0/3.m4s"
             "?token=HS256-dH5Mlz3E7UV8q-ptg-nx2c9GZN8oKgTEgTk1XdGQRl4&expires=1800000000"
             "&token_ignore_params=true");
 }
 
+TEST(cdn_urls, last_for_thirty_seconds_and_name_the_edge_for_a_miss) {
+  const cdn_signer signer({.url = "https://cdn"}, [] { return "secret"; });
+  EXPECT_THAT(signer.url_of("/a", 1'000'000, 7), ::testing::ContainsRegex("&expires=1030&.*&edge=7$"));
+}
+
+TEST(cdn_urls, give_each_object_a_path_of_its_own) {
+  const model::seal sealed = sealed_at(5);
+  std::vector<shared_object> all{shared_object::of(sealed, {1, 3, 2})};
+  all.emplace_back(all.front()).init = true;
+  for (const bool flags : {false, true}) {
+    for (const ad_window ads : {ad_window{{4}, 1, 0}, ad_window{{4}, 1, 2}, ad_window{{4, 0}, 2, 2}}) {
+      all.push_back(shared_object::of(sealed, {.match = 1, .encrypts_bands = flags, .ads = ads}));
+    }
+    for (const combination variant : {combination{}, combination{1, 2, no_sponsor}, combination{1, 2, 3, 4},
+                                      combination{1, 2, 3, 4, picture_choice::clean}}) {
+      all.push_back(shared_object::of(sealed, {.match = 1, .encrypts_bands = flags}, variant));
+      all.push_back(shared_object::of(sealed, {.match = 1, .encrypts_bands = flags, .clean = true}, variant));
+    }
+    all.push_back(shared_object::of(sealed, {.match = 1, .encrypts_bands = flags}));
+  }
+  for (const shared_object& each : all) {
+    EXPECT_EQ(shared_object::parse(each.path()), each) << each.path();
+  }
+}
+
 TEST(cdn_urls, give_an_object_one_spelling) {
-  const shared_object init = shared_object::of(sealed_at(5), 2, true);
-  EXPECT_EQ(shared_object::parse(init.path()), init);
-  for (const char* path : {"/v1/shared/1/2/0/03.m4s", "/v1/shared/1/2/0/3.m4s/", "/v1/shared/1/2/65536/3.m4s",
-                           "/v1/shared/1/2/0/3", "/v1/shared//1/2/0/3.m4s", "/v1/shared/x/2/0/3.m4s"}) {
-    EXPECT_EQ(shared_object::parse(path), std::nullopt) << path;
+  for (const std::string path :
+       {"1/2/0/03.m4s", "1/2/0/3.m4s/", "1/2/65536/3.m4s", "1/2/0/3", "/1/2/0/3.m4s", "x/2/0/3.m4s",
+        "1/2/0/c/3.m4s", "1/2/0/c01/3.m4s", "1/2/0/c1eb/3.m4s", "1/2/0/c1/3.mp4", "1/2/0/a1/3.m4s",
+        "1/2/0/a1-2-3-4/3.m4s", "1/2/0/a1-256/3.m4s", "1/2/0/x/3.m4s"}) {
+    EXPECT_EQ(shared_object::parse("/v1/shared/" + path), std::nullopt) << path;
   }
 }
 
 TEST(cdn_urls, name_another_object_once_a_number_has_been_given_to_another_segment) {
-  EXPECT_NE(shared_object::of(sealed_at(5), 0).path(), shared_object::of(sealed_at(6), 0).path());
-}
-
-TEST(cdn_urls, last_for_thirty_segments_and_outlive_a_rotation) {
-  std::string secret = "old";
-  cdn_urls urls({.url = "https://cdn"}, [&secret] { return secret; });
-  const std::string first = urls.of(sealed_at(1'000'000), 0);
-  EXPECT_NE(first.find("&expires=1060&"), std::string::npos) << first;
-  secret = "new";
-  urls.forget_expired(1'059'000);
-  EXPECT_EQ(urls.of(sealed_at(1'000'000), 0), first);
+  EXPECT_NE(shared_object::of(sealed_at(5), {}).path(), shared_object::of(sealed_at(6), {}).path());
 }
 
 }  // namespace

@@ -12,7 +12,6 @@ struct redirected_request : ::testing::Test {
   redirected_request() {
     net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
     net.set_segment_bytes(100'000);
-    machine.feed.in_each_seal.set_sealed_ms(machine.host.wall_ms() + 100'000);  // so that no URL expires
     clock.every(500, [this] { machine.hear_time(machine.host.wall_ms()); });
     parts.cdn.set_working(true);
     net.start_match(1);

@@ -473,7 +473,6 @@ TEST(screens_at_a_cdn, one_may_keep_asking_while_it_is_sent_to_a_failing_cdn) {
   simulated_crowd crowd{{.video_by_cdn = true}};
   simulated_edge& edge = crowd.servers.edges[1];
   const edge::edge_context& parts = edge.core.context();
-  edge.feed.in_each_seal.set_sealed_ms(edge.host.wall_ms() + 100'000);  // so that no URL expires
   crowd.run_s(9);
   const session_claims session{.session = {0, 1, 7}, .match = simulated_cluster::match, .member = 1001};
   for (int tries = 0; tries < 80; ++tries) {

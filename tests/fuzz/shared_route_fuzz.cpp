@@ -1,5 +1,5 @@
 // Only one path names an object, or a cache could be made to fetch it under many.
-#include "edge/cdn/cdn_urls.h"
+#include "edge/cdn/shared_object.h"
 #include "harness.h"
 
 void fuzz_one(std::string_view input) {

@@ -119,7 +119,7 @@ class _NamedRig(Rig):
     def video_from_cdn(self) -> int:
         """The segments of video that it has served."""
         log = (self.folder / "cluster/cdn/access.log").read_text()
-        return len(re.findall(r'"GET /v1/shared/\d+/\d+/0/\d+\.m4s\S* HTTP/1.1" 20', log))
+        return len(re.findall(r'"GET /v1/shared/\d+/\d+/0/(?:\w+/)?\d+\.m4s\S* HTTP/1.1" 20', log))
 
     def await_at_cdn(self, players: int) -> None:
         """Until that many, and no more, take their video from there. The crowd never does."""

@@ -89,13 +89,13 @@ class Overflow(unittest.TestCase):
                 self.assertLessEqual(revisions, 1)
             is_full = answer.status == 307
 
-    def test_those_who_do_not_fit_get_plain_video_there_until_they_do(self) -> None:
+    def test_those_who_do_not_fit_get_their_video_there_until_they_do(self) -> None:
         self.start("overflow", 1)
         sessions, answers = self.crowd()
         self.assertIn(sessions[0], self.fitting)
         self.assertNotIn(sessions[-1], self.fitting)
         self.assertIn("receipt", viewer_box(answers[0]))
-        self.assertNotIn("receipt", viewer_box(answers[-1]))
+        self.assertIn("receipt", viewer_box(answers[-1]))
         self.check_signed_url(answers[-1].headers["Touchline-Video"])
         self.check_revocation_during_a_held_request()
 
@@ -104,11 +104,11 @@ class Overflow(unittest.TestCase):
         before = listed(self.rig.get(stock + "/live.m3u8"))
         self.assertEqual([name for name in before if "/" in name], [])
         self.assertTrue(redirect.headers["Location"].startswith(self.rig.spare_url))
-        self.assertIn(b'"plain":true', self.rig.get(redirect.headers["Location"]).body)
+        self.assertIn(b'"plain":false', self.rig.get(redirect.headers["Location"]).body)
         for each in set(self.everyone) - {*sessions[-2:], stock}:
             self.rig.request("DELETE", each)
         time.sleep(10)  # the stay of one who was sent to the CDN because the link was behind
-        self.assertIn("receipt", viewer_box(self.segment(sessions[-1], self.newest(sessions[-1]) + 1)))
+        self.assertNotIn("Touchline-Video", self.segment(sessions[-1], self.newest(sessions[-1]) + 1).headers)
         # So few viewers bring back one in a period.
         self.assertIn(200, [self.rig.get(f"{stock}/{self.newest(stock) + 1}.m4s").status for _ in range(2)])
         self.assertEqual(listed(self.rig.get(stock + "/live.m3u8"))[: len(before)], before)
@@ -119,7 +119,7 @@ class Overflow(unittest.TestCase):
         _, segment, first = self.stock_player_that_overflows("television", shared=True)
         shared, name = segment.rsplit("/", 1)
         self.assertFalse(shared.startswith(self.edge.url))
-        self.assertIn(b'"plain":true', self.rig.get(first.headers["Location"]).body)
+        self.assertIn(b'"plain":false', self.rig.get(first.headers["Location"]).body)
         self.assertEqual([name for name in listed(self.rig.get(shared + "/live.m3u8")) if "/" in name], [])
 
         for each in self.everyone[:-1]:
@@ -147,7 +147,7 @@ class Overflow(unittest.TestCase):
     def check_signed_url(self, url: str) -> None:
         parts = urlsplit(url)
         (token,), (expires,) = (parse_qs(parts.query)[key] for key in ("token", "expires"))
-        self.assertAlmostEqual(int(expires), time.time() + 45, delta=16)
+        self.assertAlmostEqual(int(expires), time.time() + 15, delta=16)
         plain = self.rig.get(url)
         self.assertIn(b'"plain":true', plain.body)
         self.assertNotIn(b"touchline.viewer", plain.body)

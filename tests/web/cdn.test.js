@@ -1,9 +1,12 @@
-// The player module, with all its video from a real nginx.
+// The player module and stock players, with all their video from a real nginx.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
+import { startPlayer } from "./dash_players.js";
 import { startCdnCluster } from "./nginx.js";
-import { CHOICES, assertConsecutive, eventually, openBarePage } from "./support.js";
+import { createMatch, encode } from "./publisher.js";
+import { CHOICES, assertConsecutive, eventually, openBarePage, run } from "./support.js";
 
 async function playInPage(joined) {
   const { Session, play } = await import("/ui/player.js");
@@ -60,5 +63,69 @@ test("the module's playlists have no URL of the CDN, although a stock player has
   for (let count = 0; count < 3; count++) {
     assert.ok(await isAtCdn());
     assert.ok(!(await (await get("live.m3u8?movable=1&cdn=1")).text()).includes(address));
+  }
+});
+
+const languageIn = (segment) => segment.toString("latin1").match(/"language":"(\w+)"/)?.[1];
+
+/** Runs in the page. */
+function showsRed() {
+  const pixel = new OffscreenCanvas(1, 1).getContext("2d");
+  const video = document.querySelector("video");
+  pixel.drawImage(video, video.videoWidth / 2, video.videoHeight / 2, 1, 1, 0, 0, 1, 1);
+  const [red, green] = pixel.getImageData(0, 0, 1, 1).data;
+  return red > 200 && green < 60;
+}
+
+test("stock players show their own bands, and then their ad, from the CDN", async (t) => {
+  const { address, cluster } = await startCdnCluster(t, "all");
+  cluster.startFeed("--match", "final", "--pitch", "--pixels");
+  const ad = join(cluster.dir, "red.mp4");
+  await run("ffmpeg", ..."-v error -f lavfi -i color=red:s=320x180:d=10 -pix_fmt yuv420p".split(" "), ad);
+  await eventually("three segments", async () => (await cluster.join("final")).next_segment >= 2);
+  await cluster.command("ads", "final", "--upload", ad);
+
+  const start = async ([name, language]) => {
+    const seen = [];
+    const note = async (response) => {
+      const body = response.url().includes(address) && (await response.body().catch(() => null));
+      if (body && languageIn(body)) seen.push(languageIn(body));
+    };
+    const joined = await cluster.join("final", { language });
+    const player = await startPlayer(t, cluster, name, joined, {
+      prepare: (page) => page.on("response", note),
+    });
+    await eventually(`${name}'s own segments from the CDN`, () => seen.length >= 2);
+    return { ...player, seen, language };
+  };
+  const languages = { "hls.js": "en", Shaka: "es", "dash.js": "fr" };
+  const players = await Promise.all(Object.entries(languages).map(start));
+  await cluster.command("break", "final", "--seconds", 10);
+  await Promise.all(players.map((player) => player.until(showsRed)));
+  for (const { name, seen, language, log } of players) {
+    assert.deepEqual(new Set(seen), new Set([language]), name);
+    assert.deepEqual((await log()).errors, [], name);
+  }
+});
+
+test("an old encrypted segment is the same from the CDN, and its URL opens no other object", async (t) => {
+  const { cluster } = await startCdnCluster(t, "all");
+  const video = await encode(cluster, "cup", Array(40).fill(2));
+  const match = await createMatch(cluster, "cup", video, { rewind_s: 3600, protection: { scheme: "cbcs" } });
+  match.timeMs -= 100_000;
+  await match.publish(40);
+  const { urls } = await cluster.join("cup");
+  const ask = (query = "") => fetch(`${urls[0]}/1.m4s${query}`, { redirect: "manual" });
+  const bytesOf = async (answer) => Buffer.from(await (await answer).arrayBuffer());
+  const redirect = async () =>
+    (await fetch(`${(await cluster.join("cup")).urls[0]}/1.m4s`, { redirect: "manual" })).headers.get(
+      "Location",
+    );
+  const url = await eventually("a redirect", redirect);
+
+  const own = await bytesOf(ask("?wait=5000"));
+  assert.deepEqual(await bytesOf(fetch(url)), own.subarray(own.readUInt32BE(0)));
+  for (const other of ["/", "/c7/"]) {
+    assert.equal((await fetch(url.replace(/\/c\d+\//, other))).status, 403);
   }
 });

@@ -145,7 +145,7 @@ action declare_up(CLI::App& app) {
   app.add_option("--cdn", cluster.cdn.url,
                  "The URL of your own cache, for a new cluster. See 'touchline nginx'");
   app.add_option("--cdn-carries", cluster.cdn.carries, "What it carries (overflow)")
-      ->check(CLI::IsMember({"overflow", "video"}));
+      ->check(CLI::IsMember({"overflow", "video", "all"}));
   app.add_flag("--https", cluster.https, "Serve HTTPS under the cluster's own authority");
   app.add_option("--certificate", cluster.certificate_file,
                  "Serve HTTPS with this PEM chain, valid for 127.0.0.1")

@@ -287,7 +287,7 @@ void viewer::request_died() {
 
 void viewer::segment_answered(const http::client_response& response) {
   if (const std::string_view to = response.header("Location"); is_at_cdn(to)) {
-    fetch_from_cdn(to, {.status = 200});
+    fetch_from_cdn(to, {.status = 200, .fields = response.fields});
     return;
   }
   if (response.status != 200 && response.status != 204) {
@@ -348,6 +348,7 @@ void viewer::take_segment(const http::client_response& response, bool from_cdn) 
     got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
   }
   got.from_cdn = from_cdn;
+  got.redirected_ads = response.header("Touchline-Ads");
   got.track = takes_any_rendition_ ? to_number(response.header("Touchline-Track")) : std::nullopt;
   if (got.parts && got.box && got.box->preferences && !got.box->receipt.empty()) {
     session_.keep_receipt(got.number, got.box->receipt, sponsor_in(got.parts->descriptor));

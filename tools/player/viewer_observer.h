@@ -25,6 +25,7 @@ struct delivery {
   std::optional<viewer_box> box;
   std::optional<std::int64_t> track;  // Touchline-Track: the one that the edge chose to send
   bool from_cdn = false;              // its video did. A stock player then has no `box`.
+  std::string_view redirected_ads;    // Touchline-Ads, which then names them
   /// If it was streamed. `parts` is then the last of these, and `box` the one that ended the stream.
   std::span<const segment_parts> streamed;
 

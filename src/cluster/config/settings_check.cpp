@@ -182,8 +182,8 @@ class checker {
     require(cdn.url.empty() || is_origin_url(cdn.url), 0,
             "url '{}' under [cdn] must be like https://cdn.example.com, with no path or final slash",
             cdn.url);
-    require(cdn.carries == "overflow" || cdn.carries == "video", 0,
-            R"(carries under [cdn] is "overflow" or "video")");
+    require(cdn.carries == "overflow" || cdn.carries == "video" || cdn.carries == "all", 0,
+            R"(carries under [cdn] is "overflow", "video" or "all")");
     require(cdn.signing == "md5" || cdn.signing == "hmac-sha256", 0,
             R"(signing under [cdn] is "md5" or "hmac-sha256")");
   }

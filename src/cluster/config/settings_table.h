@@ -97,7 +97,7 @@ constexpr auto cdn_table = std::to_array<setting<cdn_settings>>({
     {"url", &cdn_settings::url, "URL", "A cache in front of the shared route. If empty, that route is off."},
     {"carries", &cdn_settings::carries, "",
      "'overflow': the video of those who do not fit. 'video': also that of every app that draws its own "
-     "overlay."},
+     "overlay. 'all': everyone's."},
     {"signing", &cdn_settings::signing, "",
      "How viewers' URLs are signed: 'md5' for nginx's secure_link, or 'hmac-sha256' for bunny.net."},
 });

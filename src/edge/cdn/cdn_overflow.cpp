@@ -1,12 +1,9 @@
 #include "edge/cdn/cdn_overflow.h"
 
-#include <fmt/format.h>
-
 #include "edge/access.h"
 #include "edge/delivery/availability.h"
 #include "edge/load/backlog.h"
 #include "edge/load/load_controller.h"
-#include "edge/routes/player_quirks.h"
 #include "model/tracks.h"
 
 namespace touchline::edge {
@@ -17,8 +14,6 @@ constexpr millis stay_ms = 5 * segment_period_ms;
 /// A period brings back one viewer for this many who are here. A budget that has just risen is a guess, and
 /// the link must be seen to carry each step.
 constexpr std::uint32_t returns_one_in = 10;
-/// A player fetches a segment this long after it was given the URL, at most.
-constexpr millis time_to_use_ms = 20'000;
 
 }  // namespace
 
@@ -26,28 +21,23 @@ cdn_overflow::cdn_overflow(util::scheduler& clock, const cluster::cluster_clock&
                            load_controller& load, const cluster::cdn_settings& settings,
                            std::function<std::string()> secret)
     : clock_(clock),
-      time_(time),
       viewers_(viewers),
       load_(load),
       configured_(!settings.url.empty()),
-      carries_all_(settings.carries == "video"),
-      urls_(settings, std::move(secret)),
+      carries_apps_(settings.carries == "video"),
+      carries_all_(settings.carries == "all"),
+      pointers_(
+          clock, time,
+          configured_ ? std::vector{cdn_signer(settings, std::move(secret))} : std::vector<cdn_signer>()),
       sweep_(clock) {
   if (configured_) {
-    sweep_.every(segment_period_ms, [this] {
-      urls_.forget_expired(time_.now_ms().value_or(0));
-      returns_left_ = 1 + (viewers_.watching_here() / returns_one_in);
-    });
+    sweep_.every(segment_period_ms,
+                 [this] { returns_left_ = 1 + (viewers_.watching_here() / returns_one_in); });
   }
 }
 
 cdn_use cdn_overflow::use_by(const edge_context& edge, const session_request& request) const {
   if (!configured_ || !may_fetch_elsewhere(edge, request)) {
-    return cdn_use::cannot;
-  }
-  // The CDN has the one form of a protected picture that most players can decrypt.
-  if (const model::catalogue& choices = request.match.info.choices();
-      choices.has_protection() && choices.pixels() && quirks_of(request.http).decrypts_every_slice) {
     return cdn_use::cannot;
   }
   const auto said = request.http.parameter("cdn");
@@ -59,25 +49,14 @@ cdn_use cdn_overflow::use_by(const edge_context& edge, const session_request& re
                                                                                      : cdn_use::by_url;
 }
 
-bool cdn_overflow::keeps_overlay(cdn_use use, const feed::match& match) const {
-  return carries_all_ && (use == cdn_use::by_header || use == cdn_use::failed) &&
-         !match.info.choices().pixels();
+bool cdn_overflow::prefers_cdn(cdn_use use, const feed::match& match) const {
+  const bool draws_overlay = use != cdn_use::by_url && !match.info.choices().pixels();
+  return use != cdn_use::cannot && (carries_all_ || (carries_apps_ && draws_overlay));
 }
 
-bool cdn_overflow::can_point_to(const model::seal& sealed) const {
-  const std::optional<millis> now_ms = time_.now_ms();
-  return now_ms && *now_ms + time_to_use_ms < cdn_url_expiry_ms(sealed);
-}
-
-void cdn_overflow::redirect(const http::response_handle& reply, const model::seal& sealed, track_id track,
-                            bool init) {
-  reply.respond({.status = 307,
-                 .headers = fmt::format("Location: {}\r\n{}", url_of(sealed, track, init), http::no_store)});
-}
-
-void cdn_overflow::set_working(bool working) {
-  working_ = working;
-  load_.admit_without_video(working);
+void cdn_overflow::set_working(bool working, cdn_index which) {
+  pointers_.set_working(which, working);
+  load_.admit_without_video(pointers_.any_works());
 }
 
 void cdn_overflow::move(viewer_slot& viewer, video_source to) {
@@ -101,15 +80,15 @@ video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::
     viewers_.set_can_use_cdn(viewer, use != cdn_use::cannot);
   }
   // A stock player cannot say that the CDN has failed it.
-  const bool failed = use == cdn_use::failed || (use == cdn_use::by_url && !working_);
-  if (use == cdn_use::cannot || (newcomer && use != cdn_use::failed && !working_)) {
+  const bool failed = use == cdn_use::failed || (use == cdn_use::by_url && !working());
+  if (use == cdn_use::cannot || (newcomer && use != cdn_use::failed && !working())) {
     move(viewer, video_source::edge);
   } else if (failed) {
     // It is asked again for each segment, so these give way to the viewers of a lost site.
     if (newcomer || state.source != video_source::edge) {
       move_if_it_fits(viewer, video_source::lowest);
     }
-  } else if (state.source == video_source::lowest || (working_ && keeps_overlay(use, match))) {
+  } else if (state.source == video_source::lowest || (working() && prefers_cdn(use, match))) {
     // It has had room for the lowest rendition only.
     move(viewer, video_source::cdn);
     state.stays_until_ms = clock_.now_ms() + stay_ms;
@@ -128,19 +107,20 @@ video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::
 bool cdn_overflow::carries(viewer_slot& viewer, cdn_use use, const feed::match& match, track_segment wanted) {
   const bool sound = model::is_separate_audio(match.newest_seal(), wanted.track);
   // A stock player that asks again for what it was redirected for has not got it there.
-  const bool came_back = use == cdn_use::by_url && viewer.cdn.redirected(sound) == wanted;
+  const std::optional<cdn_pointer>& last = viewer.cdn.pointed(sound);
+  const bool came_back = use == cdn_use::by_url && last && last->to == wanted;
   // A newcomer's sound may come first, and in a break its picture must go the same way.
   if (!sound || (!viewer.cdn.decided && use != cdn_use::cannot)) {
     choose(viewer, came_back ? cdn_use::failed : use, match);
   }
-  if (sound && (came_back || (use == cdn_use::by_url && !working_))) {
+  if (sound && (came_back || (use == cdn_use::by_url && !working()))) {
     return false;
   }
   return use != cdn_use::cannot && viewer.cdn.source == video_source::cdn;
 }
 
 bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms) {
-  if (!working_ || use == cdn_use::cannot || use == cdn_use::failed ||
+  if (!working() || use == cdn_use::cannot || use == cdn_use::failed ||
       viewer.cdn.source != video_source::edge) {
     return false;
   }

@@ -7,7 +7,7 @@
 //   for each segment, and is redirected.
 #pragma once
 
-#include "edge/cdn/cdn_urls.h"
+#include "edge/cdn/cdn_pointers.h"
 #include "edge/edge_context.h"
 
 namespace touchline::edge {
@@ -21,8 +21,6 @@ class cdn_overflow {
                std::function<std::string()> secret);
 
   [[nodiscard]] bool configured() const { return configured_; }
-  /// Every viewer who can use the CDN does, whether or not the link has room.
-  [[nodiscard]] bool carries_all() const { return configured_ && carries_all_; }
   /// Of a request for a whole segment or a playlist.
   [[nodiscard]] cdn_use use_by(const edge_context& edge, const session_request& request) const;
   /// Decides whether the answer to a request for that segment points to the CDN.
@@ -31,21 +29,13 @@ class cdn_overflow {
   /// if a queue that will last until `queued_ms` after its segment came is too long.
   bool shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms = 0);
 
-  /// The viewer gets its own overlay from the edge, although its video comes from the CDN.
-  [[nodiscard]] bool keeps_overlay(cdn_use use, const feed::match& match) const;
-  /// Its URL has long enough left for a player to use it.
-  [[nodiscard]] bool can_point_to(const model::seal& sealed) const;
-  const std::string& url_of(const model::seal& sealed, track_id track, bool init = false) {
-    return urls_.of(sealed, track, init);
-  }
-  void redirect(const http::response_handle& reply, const model::seal& sealed, track_id track,
-                bool init = false);
-  /// A viewer has been given the URL of a segment of video.
-  void note_pointed() { pointed_.Increment(); }
+  /// Such a viewer is to be at the CDN whether or not the link has room.
+  [[nodiscard]] bool prefers_cdn(cdn_use use, const feed::match& match) const;
+  cdn_pointers& pointers() { return pointers_; }
 
-  /// Until the CDN is known to work, nobody is admitted or shed on the strength of it.
-  void set_working(bool working);
-  [[nodiscard]] bool working() const { return working_; }
+  /// Until a CDN is known to work, nobody is admitted or shed on the strength of it.
+  void set_working(bool working, cdn_index which = 0);
+  [[nodiscard]] bool working() const { return pointers_.any_works(); }
 
  private:
   /// For the viewer's next segment of video.
@@ -54,17 +44,14 @@ class cdn_overflow {
   void move_if_it_fits(viewer_slot& viewer, video_source to);
 
   util::scheduler& clock_;
-  const cluster::cluster_clock& time_;
   viewer_table& viewers_;
   load_controller& load_;
   bool configured_;
+  bool carries_apps_;
   bool carries_all_;
-  bool working_ = false;
   std::uint32_t returns_left_ = 0;  // in this period
-  cdn_urls urls_;
+  cdn_pointers pointers_;
   util::timer sweep_;
-  prometheus::Counter& pointed_ = util::counter(
-      "touchline_cdn_segments_total", "Segments of video that viewers were told to get from the CDN.");
 };
 
 }  // namespace touchline::edge

@@ -1,9 +1,11 @@
 // Where one viewer's video comes from, as its slot remembers it. cdn_overflow.h makes the choices.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 
+#include "model/impression.h"
 #include "model/types.h"
 
 namespace touchline::edge {
@@ -29,15 +31,27 @@ struct track_segment {
   bool operator==(const track_segment&) const = default;
 };
 
+/// A CDN's place in the settings.
+using cdn_index = std::uint8_t;
+using cdn_set = std::bitset<8>;
+
+struct cdn_pointer {
+  track_segment to;
+  cdn_index at = 0;
+};
+
 struct cdn_state {
-  /// The last request that got a redirect to the CDN.
-  std::optional<track_segment>& redirected(bool sound) { return sound ? sound_redirected : video_redirected; }
+  /// The last answer that pointed to a CDN.
+  std::optional<cdn_pointer>& pointed(bool sound) { return sound ? sound_pointed : video_pointed; }
 
   video_source source = video_source::edge;
   bool decided = false;
   millis stays_until_ms = 0;  // at the CDN
-  std::optional<track_segment> video_redirected;
-  std::optional<track_segment> sound_redirected;
+  std::optional<cdn_pointer> video_pointed;
+  std::optional<cdn_pointer> sound_pointed;
+  std::optional<impression> uncounted;  // in that video, until the player goes on to the next segment
+  cdn_set avoided;                      // they have failed it
+  millis avoids_until_ms = 0;
 };
 
 }  // namespace touchline::edge

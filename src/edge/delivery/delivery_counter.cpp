@@ -18,10 +18,14 @@ bool may_yet_close(const feed::match& match, segment_number number) {
   return number >= match.next() && match.info.ended_ms() == 0 && !match.info.deleted();
 }
 
+bool is_in_picture(const feed::match& match, const impression& shown) {
+  return match.info.choices().pixels() || ad_play::of(shown);
+}
+
 }  // namespace
 
 std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown) {
-  if (!request.match->info.choices().pixels() && !ad_play::of(shown)) {
+  if (!is_in_picture(*request.match, shown)) {
     return nullptr;
   }
   const session_claims& claims = request.viewer->place.session;
@@ -34,6 +38,13 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
   const segment_key key{claims.session, shown.segment};
   return [this, key, run_id = note_sent(key, request, shown), part = request.part,
           expected = std::move(expected)] { note_arrived(key, run_id, part); };
+}
+
+void delivery_counter::count_redirect(const feed::match& match, const session_id& session,
+                                      const impression& shown) {
+  if (is_in_picture(match, shown)) {
+    count(match.info.id(), session, shown);
+  }
 }
 
 void delivery_counter::count(match_id match, const session_id& session, const impression& shown) {

@@ -29,6 +29,9 @@ class delivery_counter {
   /// count. Of a stream, only the last piece has one.
   std::function<void()> callback_for(const segment_request& request, impression shown);
 
+  /// The player was pointed to a CDN for that, and has gone on to the next segment.
+  void count_redirect(const feed::match& match, const session_id& session, const impression& shown);
+
  private:
   using part_set = std::bitset<media::max_parts + 1>;
   using segment_key = std::pair<session_id, segment_number>;

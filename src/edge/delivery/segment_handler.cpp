@@ -72,9 +72,13 @@ void segment_handler::admit(const session_request& request, segment_number numbe
   acknowledge(request, viewer);
   note_unclaimed(*viewer, request.match);
   decisions_.note(request, *viewer, number);
-  if (!model::is_separate_audio(request.match.newest_seal(), request.track)) {
+  const bool sound = model::is_separate_audio(request.match.newest_seal(), request.track);
+  if (!sound) {
     playback_.requested(request, *viewer);
+    sender_.count_pointed(*viewer, request.match, number);
   }
+  query.cdn = edge_.cdn.pointers().pass_over_failed(request.session.session, viewer->cdn, query.cdn,
+                                                    {number, request.track}, sound);
   query.by_cdn = edge_.cdn.carries(*viewer, query.cdn, request.match, {number, request.track});
   query.stream = query.stream && !query.by_cdn && comes_in_parts(request.match, number);
   query.part = query.stream ? 1 : query.part;
@@ -90,12 +94,13 @@ void segment_handler::admit(const session_request& request, segment_number numbe
 
 cdn_use segment_handler::cdn_use_of(const session_request& request, std::uint64_t number,
                                     const segment_query& query, const viewer_slot* viewer) const {
-  // Parts are not cached, nor is old video.
-  if ((viewer != nullptr && viewer->parts) || query.part != 0 || is_rewound(request.match, number)) {
+  if ((viewer != nullptr && viewer->parts) || query.part != 0) {
     return cdn_use::cannot;
   }
   const cdn_use use = edge_.cdn.use_by(edge_, request);
-  return use == cdn_use::by_url && query.hops >= max_hops ? cdn_use::cannot : use;
+  // Few share an old segment, so a cache would fetch it for each, and relieve a full link of nothing.
+  const bool would_miss = is_rewound(request.match, number) && !edge_.cdn.prefers_cdn(use, request.match);
+  return would_miss || (use == cdn_use::by_url && query.hops >= max_hops) ? cdn_use::cannot : use;
 }
 
 void segment_handler::acknowledge(const session_request& request, const viewer_slot* viewer) {
@@ -242,24 +247,19 @@ bool segment_handler::lease_settled(const segment_request& request) const {
   return is_known(request) || edge_.sessions.ended(viewer.lease) || goes_without_lease(viewer);
 }
 
-bool segment_handler::goes_plain(const segment_request& request) const {
-  // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
-  return (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)) ||
-         (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(request.shows.variant));
-}
-
 void segment_handler::await_object(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   content& shows = request.shows;
   request.now = step::await_object;
-  const bool wants_plain = shows.slate || shows.ads || goes_plain(request);
+  // Plain would save nothing in a part that only repeats its bands, and would cost the segment its receipt.
+  const bool wants_plain =
+      shows.slate || shows.ads ||
+      (load_.plain_only() && !request.is_audio() && !request.repeats_bands_of(shows.variant));
   if (wants_plain) {
     shows.variant.reset();
   }
-  request.boxes_only = request.by_cdn && shows.variant && !request.is_audio() &&
-                       (!request.seal() || edge_.cdn.can_point_to(request.seal()->sealed));
-  if (wants_plain || (!shows.variant && request.segment_exists())) {
+  if (wants_plain || request.only_points() || (!shows.variant && request.segment_exists())) {
     cache_.get_plain(request.key(), which);
     return;
   }

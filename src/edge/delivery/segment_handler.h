@@ -14,6 +14,7 @@
 #include "edge/delivery/delivery_queue.h"
 #include "edge/delivery/early_requests.h"
 #include "edge/delivery/lifted_rules.h"
+#include "edge/delivery/object_readers.h"
 #include "edge/delivery/segment_admission.h"
 #include "edge/delivery/segment_query.h"
 #include "edge/delivery/segment_sender.h"
@@ -36,13 +37,14 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// At once, unless an ad server's choice for that segment must be read first.
   void when_ads_known(const session_claims& session, const feed::match& match, segment_number number,
                       std::function<void()> done);
-  /// Whether the session's pod has an ad in that segment, unless the usual video is the CDN's, which has
-  /// none. Every edge says the same, whatever it has sent.
+  /// Whether the session's pod has an ad in that segment. Every edge says the same, whatever it has sent.
   [[nodiscard]] bool shows_ads(const session_claims& session, const feed::match& match,
                                segment_number number) const;
 
   [[nodiscard]] const render::object_front& cache() const { return cache_; }
   render::object_front& cache() { return cache_; }
+  /// For a reader that is no viewer. It is made only in spare time, and is empty if there has been none.
+  void read_composite(const render::object_key& key, object_readers::callback done);
   spare_queue& spare() { return spare_; }
   ad_decisions& decisions() { return decisions_; }
 
@@ -78,14 +80,14 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   /// No machine is expected to get a lease for it, so it is served here without preferences.
   [[nodiscard]] bool goes_without_lease(const viewer_slot& viewer) const;
   [[nodiscard]] bool lease_settled(const segment_request& request) const;
-  /// Its overlay is to be left out, whatever is due.
-  [[nodiscard]] bool goes_plain(const segment_request& request) const;
   void await_object(id which);
   void refuse_cut_off(id which);
   void finish(id which);
 
   // segment_handler_writes.cpp: from the cache, through the delivery queue, to the viewer.
-  [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
+  [[nodiscard]] bool waiting(id which) const override {
+    return held_.parked(which) || readers_.waiting(which);
+  }
   [[nodiscard]] bool plain_only() const override { return load_.plain_only(); }
   [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
   void deliver(const render::object_key& key, render::delivery ready) override;
@@ -161,6 +163,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   early_requests early_;
   std::size_t beside_burst_ = 0;  // of the held requests
   lifted_rules lifted_rules_;
+  object_readers readers_;
   render::object_front cache_;
   ad_decisions decisions_{edge_};
   segment_sender sender_;

@@ -1,7 +1,6 @@
 // What one response shows, and above all which ads, if any, take the place of the match.
 #include "ads/breaks.h"
 #include "ads/pod.h"
-#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/segment_handler.h"
 
 namespace touchline::edge {
@@ -29,21 +28,20 @@ const model::ad_break* break_of(const segment_request& request) {
                   request.segment_exists() ? request.seal().get() : nullptr);
 }
 
-/// A segment's later parts would not decode unless they followed the earlier ones. The CDN has no ads.
+/// A segment's later parts would not decode unless they followed the earlier ones.
 bool takes_ads(const segment_request& request) {
   if (request.part > 1 && !request.is_audio()) {
     if (const std::optional<ad_window> begun = request.earlier_parts().ads_in(request.number)) {
       return static_cast<bool>(*begun);
     }
   }
-  return !request.by_cdn &&
-         (request.cdn == cdn_use::cannot || request.viewer->cdn.source != video_source::cdn);
+  return true;
 }
 
 }  // namespace
 
 bool segment_handler::is_too_soon_for_ads(const segment_request& request) const {
-  return edge_.clock.now_ms() - started_ms_ < catching_up_ms && request.hops == 0 && !request.by_cdn &&
+  return edge_.clock.now_ms() - started_ms_ < catching_up_ms && request.hops == 0 &&
          break_of(request) != nullptr && cache_.creatives().is_catching_up(request.match->info.id());
 }
 
@@ -61,7 +59,7 @@ bool segment_handler::shows_ads(const session_claims& session, const feed::match
                                 segment_number number) const {
   const auto held = match.find_or_open(number);
   const model::ad_break* pause = break_of(session, match, number, held.get());
-  if (pause == nullptr || edge_.cdn.carries_all()) {
+  if (pause == nullptr) {
     return false;
   }
   const model::advertising& all = match.info.choices().advertising();
@@ -95,8 +93,7 @@ content segment_handler::content_for(const segment_request& request) const {
   if (request.part > 1 && !request.is_audio()) {
     who.clean = request.earlier_parts().clean_in(request.number);
   }
-  if (!who.clean &&
-      (request.clean_failed || (request.by_cdn && !edge_.cdn.keeps_overlay(request.cdn, *request.match)))) {
+  if (!who.clean && request.clean_failed) {
     who.clean = false;
   }
   return content_of(choices, sealed, request.number, request.track, who, viewer.turn);

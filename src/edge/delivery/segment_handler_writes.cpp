@@ -19,20 +19,28 @@ bool is_behind_stock_players(const segment_request& request) {
   return !later || later->arrived_local_ms <= request.arrived_ms;
 }
 
-/// Its answer takes next to none of the link. The CDN has no ads or slates.
+/// Its answer takes next to none of the link. The CDN has no slates.
 bool points_to_cdn(const segment_request& request) {
-  return request.by_cdn && !request.shows.ads && !request.shows.slate;
+  return request.by_cdn && !request.shows.slate;
 }
 
 }  // namespace
 
 void segment_handler::deliver(const render::object_key& key, render::delivery ready) {
+  readers_.take_from(ready);
+  if (ready.waiters.empty()) {
+    return;
+  }
   seats_.ready(key.source, http::size_of(ready.body));
   ready.redraws = key.source.redraws;
   ready.slate = key.source.slate;
   ready.boxes_only = key.source.boxes_only && ready.variant;
   ready.ads = key.source.ads;
   queue_.add(key.variant, std::move(ready));
+}
+
+void segment_handler::read_composite(const render::object_key& key, object_readers::callback done) {
+  cache_.get(key, readers_.add(std::move(done)), /*over_quota=*/true, edge_.clock.now_ms());
 }
 
 /// A response needs its request, viewer, connection and lease, which have left the processor's caches since
@@ -171,7 +179,7 @@ bool segment_handler::shed(const delivery_queue::item& next) {
   }
   request.by_cdn = true;
   request.in_turn = false;
-  send(next.request, {.body = next.ready->body, .slate = next.ready->slate, .ads = next.ready->ads});
+  send(next.request, *next.ready);
   return true;
 }
 
@@ -239,7 +247,6 @@ void segment_handler::send(id which, const render::delivery& ready) {
   request.clean_failed |= request.shows.clean && ready.body.empty();
   const content due = content_for(request);
   verdict next = check(request, ready, due);
-  request.by_cdn &= next != verdict::send || !ready.ads;  // the CDN has no ads
   if (next == verdict::send && !follows_earlier_parts(request, ready)) {
     request.viewer->last_slate = request.number;
     next = ready.slate ? verdict::send : verdict::stale;

@@ -53,7 +53,6 @@ struct segment_request : segment_ask {
   bool clean_failed = false;  // so it gets the cards
   bool redraws = false;       // as in render::source_key
   bool by_cdn = false;        // the answer says where its video is, in place of holding it
-  bool boxes_only = false;    // so it has asked for a composite with no video
 
   // Its place among the others.
   bool early = false;         // it came before the segment did
@@ -66,19 +65,28 @@ struct segment_request : segment_ask {
     return part == 0 ? match->find(number) : match->find_or_open(number);
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
-  [[nodiscard]] render::object_key key() const {
-    return {{match->info.id(), number, track, part, redraws, shows.slate, decrypts_every_slice && has_bands(),
-             shows.ads, boxes_only, shows.clean},
-            variant()};
+  [[nodiscard]] render::object_key key_for(const content& shown) const {
+    return {{match->info.id(), number, track, part, redraws, shown.slate,
+             decrypts_every_slice && has_bands_in(shown), shown.ads, by_cdn && takes_boxes() && shown.variant, shown.clean},
+            variant_in(shown)};
   }
+  [[nodiscard]] render::object_key key() const { return key_for(shows); }
+  /// At a CDN its overlay is a box, which the edge sends and the player puts in front of the plain segment.
+  [[nodiscard]] bool takes_boxes() const {
+    return cdn != cdn_use::by_url && !is_audio() && !match->info.choices().pixels();
+  }
+  /// All of its media is the CDN's, so it waits only until this edge has the source, as a miss will need.
+  [[nodiscard]] bool only_points() const { return by_cdn && !takes_boxes(); }
   /// The one under which the cache and the queue know it, even if it waits for plain.
-  [[nodiscard]] combination variant() const {
-    return shows.variant.value_or(
-        combination{.picture = shows.clean ? picture_choice::clean : picture_choice::cards});
+  [[nodiscard]] static combination variant_in(const content& shown) {
+    return shown.variant.value_or(
+        combination{.picture = shown.clean ? picture_choice::clean : picture_choice::cards});
   }
-  [[nodiscard]] bool has_bands() const {
-    return !is_audio() && !shows.clean && match->info.choices().pixels();
+  [[nodiscard]] combination variant() const { return variant_in(shows); }
+  [[nodiscard]] bool has_bands_in(const content& shown) const {
+    return !is_audio() && !shown.clean && match->info.choices().pixels();
   }
+  [[nodiscard]] bool has_bands() const { return has_bands_in(shows); }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
   [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }
   /// A slate lasts to the end of a segment, since the real parts would not decode after it.

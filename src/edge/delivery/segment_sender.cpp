@@ -9,7 +9,6 @@
 #include "edge/load/backlog.h"
 #include "edge/served_gap.h"
 #include "manifest/segment_list.h"
-#include "media/boxes.h"
 #include "overlay/input/catalogue.h"
 #include "packages/rotation.h"
 
@@ -136,7 +135,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     response.viewer = viewer.lease + 1;  // 0 is nobody in particular
     response.read_next_promptly = response.read_next_promptly || !request.has_wait;
     load_.sound_sent();
-    point_to_cdn(response, request, ready, *seal);
+    point_to_cdn(response, request, ready, seal->sealed);
     respond(request, *seal, response, now_ms);
     return true;
   }
@@ -146,13 +145,19 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     return true;
   }
   if ((!plain && (!chosen || due.variant != ready.variant)) || needs_redrawing(request, ready) ||
-      (ready.boxes_only && !(request.by_cdn && edge_.cdn.can_point_to(seal->sealed)))) {
+      (ready.boxes_only && !request.by_cdn)) {
     return false;
   }
   if (!admit_draw(edge_, *request.viewer, seal->sealed, request.track, request.part, request.reply)) {
     return true;
   }
-  send_video(request, ready, *seal, chosen, may_earn, now_ms);
+  if (request.only_points() && !ready.slate && !ready.ads) {
+    const auto variant =
+        chosen ? affordable_variant(request, due, seal->sealed, http::size_of(ready.body)) : std::nullopt;
+    send_video(request, {.variant = variant}, *seal, chosen, may_earn, now_ms);
+  } else {
+    send_video(request, ready, *seal, chosen, may_earn, now_ms);
+  }
   return true;
 }
 
@@ -207,43 +212,18 @@ void segment_sender::send_video(const segment_request& request, const render::de
       backlog_of(*request.match, now_ms - (2 * segment_period_ms)) > 0) {
     response.read_next_promptly = false;
   }
-  const bool pointed = point_to_cdn(response, request, ready, seal);
+  const bool pointed = point_to_cdn(response, request, ready, seal.sealed);
   respond(request, seal, response, now_ms);
   if (pointed) {
-    edge_.cdn.note_pointed();
-    stats_.sent(request, !ready.variant, request.early ? std::optional(wait_ms) : std::nullopt);
+    pointed_.Increment();
+    viewer.cdn.uncounted = request.head_only ? std::nullopt : shown;
+    stats_.sent(request, !ready.variant && !ready.ads, request.early ? std::optional(wait_ms) : std::nullopt);
   } else if (completes) {
     count_segment(request, seal, !ready.variant && !ready.ads, now_ms);
   } else {
     count_parts(request, 1);
   }
   viewer.told_to_retry = false;
-}
-
-bool segment_sender::point_to_cdn(http::response& response, const segment_request& request,
-                                  const render::delivery& ready, const feed::held_seal& seal) {
-  if (!ready.boxes_only && (!request.by_cdn || ready.slate || !edge_.cdn.can_point_to(seal.sealed))) {
-    return false;
-  }
-  const std::string& url = edge_.cdn.url_of(seal.sealed, request.track);
-  if (request.cdn == cdn_use::by_url) {
-    request.viewer->cdn.redirected(request.is_audio()) = {request.number, request.track};
-    response = {.status = 307};
-    responses_.add_header(response, "Location", url);
-    return true;
-  }
-  responses_.add_header(response, "Touchline-Video", url);
-  response.chain = {};
-  response.traffic = http::traffic_class::pointer;
-  response.on_delivered = nullptr;
-  if (ready.variant && !request.is_audio()) {
-    const std::string_view composite = *ready.body.front();
-    std::string_view video = composite;
-    media::take_box(video);
-    part_box_.assign(response.body).append(composite.substr(0, composite.size() - video.size()));
-    response.body = part_box_;
-  }
-  return true;
 }
 
 void segment_sender::describe_video(http::response& response, const segment_request& request,

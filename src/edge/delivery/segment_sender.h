@@ -24,6 +24,9 @@ class segment_sender {
 
   /// False if it has not answered: the lease has lapsed or another variant is `due`, or it needs_redrawing().
   bool send(const segment_request& request, const render::delivery& ready, const content& due, bool may_earn);
+  /// The viewer has asked for that segment's picture. If it was pointed to a CDN for the one before, it has
+  /// had that.
+  void count_pointed(viewer_slot& viewer, const feed::match& match, segment_number asked);
   /// For a stream whose segment has closed with the parts that it has sent.
   void end_stream(const segment_request& request);
   /// The 204 for a `wait` that has run out.
@@ -35,9 +38,6 @@ class segment_sender {
   void add_load(http::response& response, const feed::match& match, segment_number wanted);
   void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
                   const std::optional<sessions::preferences>& chosen, bool may_earn, millis now_ms);
-  /// If the request's media is to come from the CDN, takes it out of the response, and says where it is.
-  bool point_to_cdn(http::response& response, const segment_request& request, const render::delivery& ready,
-                    const feed::held_seal& seal);
   /// What the head of any video says, and when its bytes expire.
   void describe_video(http::response& response, const segment_request& request, const render::delivery& ready,
                       const feed::held_seal& seal, const std::optional<sessions::preferences>& chosen,
@@ -50,6 +50,14 @@ class segment_sender {
   /// Parts count towards a viewer's rate as they leave, or one that came late would make viewers look dear.
   void count_parts(const segment_request& request, int parts);
   void count_segment(const segment_request& request, const feed::held_seal& seal, bool plain, millis now_ms);
+
+  // segment_sender_cdn.cpp
+  /// The overlay that is due, unless the CDN's fetching it would take more than this edge can spare.
+  std::optional<combination> affordable_variant(const segment_request& request, const content& due,
+                                                const model::seal& sealed, std::size_t bytes);
+  /// If the request's media is to come from the CDN, takes it out of the response, and says where it is.
+  bool point_to_cdn(http::response& response, const segment_request& request, const render::delivery& ready,
+                    const model::seal& sealed);
 
   // segment_sender_streams.cpp
   void begin_stream(const segment_request& request, http::response& start);
@@ -67,6 +75,11 @@ class segment_sender {
   delivery_counter deliveries_;
   prometheus::Counter& slates_ = util::counter("touchline_slates_sent_total",
                                                "Segments sent as slates, to viewers who are blacked out.");
+  prometheus::Counter& pointed_ = util::counter(
+      "touchline_cdn_segments_total", "Segments of video that viewers were told to get from the CDN.");
+  prometheus::Counter& over_budget_ = util::counter(
+      "touchline_cdn_plain_total",
+      "Those of them that were plain, since the edge had no room for more of the CDN's misses.");
   std::string part_box_;
   std::string last_box_;
 };

@@ -1,5 +1,5 @@
 // Large answers that are no viewer's segment wait here for time that segments leave spare on the link: logos,
-// which every viewer fetches at once, key frames, and old video for the CDN.
+// which every viewer fetches at once, key frames, and the CDN's composites and old video.
 #pragma once
 
 #include <deque>
@@ -18,13 +18,13 @@ class spare_queue {
   spare_queue(util::scheduler& clock, congestion::send_window& window)
       : clock_(clock), window_(window), timer_(clock, util::priority::handshakes) {}
 
-  void add(std::size_t bytes, sender send);
+  void add(std::size_t bytes, sender send, millis patience_ms = 10'000);
 
  private:
   struct waiting {
     std::size_t bytes = 0;
     sender send;
-    millis since_ms = 0;
+    millis until_ms = 0;
   };
 
   void send_some();

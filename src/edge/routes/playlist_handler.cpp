@@ -231,10 +231,14 @@ void playlist_handler::live(const session_request& request, manifest::list_conte
 }
 
 void playlist_handler::init(const session_request& request) {
-  if (const model::seal& newest = request.match.newest_seal();
-      edge_.cdn.use_by(edge_, request) == cdn_use::by_header && request.http.query == "cdn=1" &&
-      edge_.cdn.can_point_to(newest)) {
-    edge_.cdn.redirect(request.reply, newest, request.track, true);
+  if (edge_.cdn.use_by(edge_, request) == cdn_use::by_header && request.http.query == "cdn=1" &&
+      !request.match.seals.empty()) {
+    const model::seal& newest = request.match.newest_seal();
+    auto object = shared_object::of(newest, {request.match.info.id(), newest.number(), request.track});
+    object.init = true;
+    const cdn_pointers& cdns = edge_.cdn.pointers();
+    const std::string url = cdns.url_of(cdns.cdn_for(request.session.session, {}), object, edge_.view.self());
+    request.reply.respond({.status = 307, .headers = fmt::format("Location: {}\r\n{}", url, http::no_store)});
     return;
   }
   std::optional<model::content_key> key;

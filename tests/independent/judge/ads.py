@@ -8,7 +8,7 @@ from typing import Iterator
 
 from .. import media
 from . import territories
-from .history import NEVER, Delivery, Finding, History, Match, Viewer
+from .history import Delivery, Finding, History, Match, Viewer
 from .impressions import Book
 
 _FETCHED_MS = 5000  # An edge that has restarted shows the match until it has the creatives again.
@@ -35,7 +35,7 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
                 yield Finding("ads.missing", f"{where} shows the match")
             if first is not None and copy.segment.viewer.get("receipt"):
                 yield Finding("ads.match_earns", f"{where} has a receipt, though an ad was due")
-        elif first is None or copy.is_slate or copy.by_cdn or copy.ads not in allowed:
+        elif first is None or copy.is_slate or copy.ads not in allowed:
             yield Finding("ads.out_of_place", f"{where} has {copy.ads} in {country}")
         elif not match.may_have_forgotten_pod(copy):
             pod = pods.setdefault(first, {})
@@ -44,14 +44,10 @@ def _judge_viewer(history: History, viewer: Viewer) -> Iterator[Finding]:
 
 
 def _may_lack_ad(history: History, viewer: Viewer, copy: Delivery) -> bool:
-    where = copy.exchange
-    # An edge itself sends a viewer of the CDN what is too old to be fetched there.
-    may_use_cdn = bool(where.parameter("cdn") or not where.parameter("wait"))
+    where = copy.redirect or copy.exchange
     return (
         copy.is_slate
         or territories.may_be_held(viewer, copy)
-        or copy.by_cdn
-        or (may_use_cdn and copy.segment.overlay.get("plain", True) and viewer.was_sent_to_cdn(0, NEVER))
         or not history.is_calm(where.began - _FETCHED_MS, where.ended)
     )
 

@@ -72,10 +72,12 @@ class Delivery:
         False  # An earlier part of its segment was one, so there is no key frame to go on from.
     )
     tone_hz: int | None = None  # Of sound.
+    redirect: Exchange | None = None  # The edge's answer that sent a stock player to the CDN for it.
 
     @property
     def ads(self) -> list[str]:
-        return list(self.segment.viewer.get("ads", []))
+        named = self.redirect.headers.get("touchline-ads") if self.redirect else None
+        return named.split(",") if named else list(self.segment.viewer.get("ads", []))
 
     @property
     def by_cdn(self) -> bool:
@@ -233,6 +235,11 @@ class History:
         self._pointers: dict[
             tuple[str, str], Exchange
         ] = {}  # Answers with a URL at the CDN, by actor and URL.
+        self._redirects = {
+            (e.actor, e.headers["location"]): e
+            for e in self.exchanges
+            if e.status == 307 and "location" in e.headers
+        }
         for exchange in self.exchanges:
             if route := _MATCH_PATH.fullmatch(exchange.path):
                 self._add_to_match(exchange, *route.groups())
@@ -331,4 +338,6 @@ class History:
             like = b"".join(whole.segment.base for whole in wholes)
             self._decrypted[served.base] = cenc.decrypt(served.base, self.keys, not _is_sound(answer), like)
         clear = self._decrypted[served.base] if match.rotate_s else served.base
-        return Delivery(answer, number, served, clear, "touchline-blackout" in answer.headers)
+        redirect = self._redirects.get((answer.actor, answer.url)) if answer.is_at_cdn else None
+        is_slate = "touchline-blackout" in answer.headers
+        return Delivery(answer, number, served, clear, is_slate, redirect=redirect)

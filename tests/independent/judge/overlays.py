@@ -42,8 +42,6 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
     own, overlay, where = delivery.segment.viewer, delivery.segment.overlay, delivery.exchange
     if where.is_at_cdn:
         own = {"segment": delivery.number, "session": viewer.session}
-        if not overlay["plain"]:
-            yield Finding("cdn.not_plain", f"{where} is somebody's own")
     if not own["segment"] == overlay["segment"] == delivery.number:
         yield Finding("sequence.wrong_number", f"{where} holds {own['segment']} and {overlay['segment']}")
     stored = viewer.match.segments.get(delivery.number)
@@ -57,10 +55,12 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
             yield Finding("parts.early_receipt", f"{where} is not the last part")
     completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
     if delivery.ads:
-        earns = delivery.part is None and not viewer.match.may_have_forgotten_pod(delivery)
+        earns = delivery.part is None and not where.is_at_cdn and not viewer.match.may_have_forgotten_pod(delivery)
         if not overlay["plain"] or earns and not own.get("receipt"):
             yield Finding("bytes.plain_or_not", f"{where} is an ad with an overlay, or with no receipt")
-    elif overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
+    elif not where.is_at_cdn and (
+        overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number)
+    ):
         personal.append(own.get("receipt") is not None)
     if any(personal) if overlay["plain"] else not all(personal):
         yield Finding("bytes.plain_or_not", f"{where} is neither wholly plain nor wholly personal")

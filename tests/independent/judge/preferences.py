@@ -63,8 +63,11 @@ class _Choices:
                 yield Finding("preferences.stale_read", f"{reading} got {reading.body} after version {floor}")
             else:
                 yield from self._judge_last_chosen(reading, reading.json(), reading.began - 1)
-        for delivery in (one for one in viewer.deliveries if not one.exchange.is_at_cdn):
-            yield from self._judge_segment(delivery)
+        for delivery in viewer.deliveries:
+            if not delivery.exchange.is_at_cdn:
+                yield from self._judge_segment(delivery)
+            elif not delivery.segment.overlay["plain"]:
+                yield from self._judge_cached(delivery)
 
     def _floor(self, time_ms: int) -> int:
         return max((version for confirmed, version in self._confirmed if confirmed <= time_ms), default=0)
@@ -87,6 +90,23 @@ class _Choices:
         ]
         if attempts and not late_writes.standing(attempts, self._changes, confirmed_by, _outranks):
             yield Finding("preferences.not_last_chosen", f"{where} has {shown}, from {attempts[-1]}")
+
+    def _judge_cached(self, delivery: Delivery) -> Iterator[Finding]:
+        """It has no viewer's box, so its overlay alone must show choices that still stood."""
+        where, match = delivery.redirect or delivery.exchange, self._viewer.match
+        shown = tuple(map(delivery.segment.overlay.get, CHOICES))
+
+        def may_show(chosen: Json) -> bool:
+            turns = sponsors.may_stand_for(match, delivery.number, chosen["sponsor"])
+            return shown in [_choices(chosen | {"sponsor": sponsor}) for sponsor in turns]
+
+        attempts = [one for one in self._changes if one.began <= where.ended and may_show(json.loads(one.sent))]
+        base = match.segments.get(delivery.number)
+        confirmed_by = max(where.began, base.sent if base else 0) - _GRACE_MS
+        if not attempts:
+            yield Finding("cdn.someone_elses", f"{delivery.exchange} has {shown}, which was never chosen")
+        elif not late_writes.standing(attempts, self._changes, confirmed_by, _outranks):
+            yield Finding("cdn.stale_choices", f"{delivery.exchange} has {shown}, from {attempts[-1]}")
 
     def _judge_segment(self, delivery: Delivery) -> Iterator[Finding]:
         shown, overlay = delivery.segment.viewer["preferences"], delivery.segment.overlay

@@ -3,7 +3,7 @@ import json
 import unittest
 
 from .. import cenc, segment
-from ..judge import ads, overlays, pictures
+from ..judge import ads, overlays, pictures, preferences
 from ..judge.history import Delivery, History
 from ..record import Spell
 from .honest import FIRST, MATCH, SESSION, served, totals
@@ -137,15 +137,22 @@ class Planted(Planting):
         broken = [finding.rule for finding in ads.judge(History(self.record.entries))]
         self.assertEqual(broken.count("ads.missing"), 2)
 
-    def test_only_a_viewer_of_the_cdn_may_get_the_plain_match_in_a_break(self) -> None:
-        for has_used_cdn in (False, True):
-            self.run_break()
-            self.record.gets[5].body = served(
-                5, own={"receipt": None}, overlay={"plain": True}, rounds=1, without=_PERSONAL
-            )
-            if has_used_cdn:
-                self.record.add("aside", "GET", _AT_CDN, 3000, 0)
-            self.finds(*["ads.missing"] * (not has_used_cdn))
+    def test_a_viewer_of_the_cdn_may_not_get_the_plain_match_in_a_break(self) -> None:
+        self.run_break()
+        self.record.gets[5].body = served(
+            5, own={"receipt": None}, overlay={"plain": True}, rounds=1, without=_PERSONAL
+        )
+        self.record.add("aside", "GET", _AT_CDN, 3000, 0)
+        self.finds("ads.missing")
+
+    def test_a_segment_from_the_cdn_shows_the_viewers_own_choices(self) -> None:
+        for overlay, rules in (({}, set[str]()), ({"language": "xx"}, {"cdn.someone_elses"})):
+            self.setUp()
+            whole = served(0, overlay=overlay)
+            got = self.record.add("aside", "GET", _AT_CDN, 3000, 200)
+            got.body = whole[int.from_bytes(whole[:4].encode("latin-1")) :]
+            found = {finding.rule for finding in preferences.judge(History(self.record.entries))}
+            self.assertEqual(found, rules)
 
     def test_an_ads_part_has_a_lead_in_only_after_a_change_of_edge(self) -> None:
         def part(place: int, node: str, *ticks: int) -> Delivery:

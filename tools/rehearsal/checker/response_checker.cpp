@@ -30,7 +30,7 @@ bool has_plain(const response_record& response) {
 std::string ads_named(const player::delivery& got) {
   const auto box = got.streamed.empty() ? got.box : player::read_viewer_box(got.streamed.front().viewer_json);
   return !box || box->ads[0].empty()
-             ? ""
+             ? std::string(got.redirected_ads)
              : fmt::format("{}{}{}", box->ads[0], box->ads[1].empty() ? "" : ",", box->ads[1]);
 }
 
@@ -78,6 +78,7 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
                                                                     .rendition = who.rendition});
   response.chosen_by_edge = static_cast<track_id>(got.track.value_or(who.rendition));
   response.from_cdn = got.from_cdn;
+  response.redirected = got.from_cdn && !got.box && uses_playlist(who.kind);
   response.sought = std::exchange(who.sought, std::nullopt);
   response.rewound = who.rewound;
   if (got.arrived_ms) {
@@ -104,8 +105,8 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
 std::optional<violation> response_checker::read_box(const std::optional<player::viewer_box>& box,
                                                     const response_record& response,
                                                     std::optional<preference_state>& shown) const {
-  if (!box && response.from_cdn && uses_playlist(response.who->kind)) {
-    return std::nullopt;  // it asked no edge
+  if (response.redirected) {
+    return std::nullopt;
   }
   if (peer_) {
     shown = response.who->preferences.confirmed.back();
@@ -279,7 +280,7 @@ std::optional<violation> response_checker::check_overlays(const response_record&
   if (auto wrong = check_picture(response, published)) {
     return wrong;
   }
-  return peer_ ? std::nullopt : check_receipt(response);
+  return peer_ || response.redirected ? std::nullopt : check_receipt(response);
 }
 
 /// A segment's first part decides its picture.
@@ -308,13 +309,13 @@ std::optional<violation> response_checker::check_in_break(const response_record&
                                                           const wire::segment& published) {
   const bool is_ad = response.overlay->ad_video != nullptr;
   results_.add(is_ad ? count::ad_answers : count::ads_missed);
-  const bool may_be_match = response.from_cdn || !response.preferences ||
+  const bool may_be_match = (!response.preferences && !response.redirected) ||
                             facts_.under_fault(response.node, response.sent_ms, response.received_ms);
   if (is_ad ? !due || response.ads != names_of(due) : !may_be_match) {
     return violation{topic::bytes, fmt::format("it has {} in place of {}", is_ad ? response.ads : "the match",
                                                due ? names_of(due) : "the match")};
   }
-  if (response.has_receipt != is_ad) {
+  if (response.has_receipt != is_ad && !response.redirected) {
     return violation{topic::impressions,
                      is_ad ? "it has an ad, but no receipt" : "it has a receipt, but not its ad"};
   }
@@ -334,12 +335,16 @@ void response_checker::count_ad_events() {
 }
 
 std::optional<violation> response_checker::check_overlay(cached_overlay& overlay,
-                                                         const std::optional<preference_state>& named,
+                                                         std::optional<preference_state> named,
                                                          millis published_ms, const response_record& response,
                                                          const wire::segment& published) {
   const descriptor_verdict& verdict = verdict_on(overlay, response, published);
   if (verdict.wrong) {
     return verdict.wrong;
+  }
+  if (verdict.choice && response.redirected) {
+    named =
+        response.who->preferences.newest_to_show(names_.catalogue(), *verdict.choice, response.received_ms);
   }
   if (verdict.choice && (!named || named->choice.language != verdict.choice->language ||
                          named->choice.stats != verdict.choice->stats)) {

@@ -58,9 +58,9 @@ class response_checker {
                                        const wire::segment& published);
   std::optional<violation> check_overlays(const response_record& response, const wire::segment& published);
   /// For the whole segment, or for some of its parts, the last of which was published at that time.
-  std::optional<violation> check_overlay(cached_overlay& overlay,
-                                         const std::optional<preference_state>& named, millis published_ms,
-                                         const response_record& response, const wire::segment& published);
+  std::optional<violation> check_overlay(cached_overlay& overlay, std::optional<preference_state> named,
+                                         millis published_ms, const response_record& response,
+                                         const wire::segment& published);
   std::optional<violation> check_picture(const response_record& response, const wire::segment& published);
   std::optional<violation> check_in_break(const response_record& response, const ad_window& due,
                                           const wire::segment& published);

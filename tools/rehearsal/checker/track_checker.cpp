@@ -173,7 +173,7 @@ std::optional<violation> track_checker::check_commentary(const commentary_answer
       return ads_.check_sound(answer.sound, due, published_init(ladder_.rungs.size() + answer.commentary),
                               answer.number, answer.commentary);
     }
-    if (!answer.picture_from_cdn && !facts_.under_fault(answer.node, answer.wanted_ms, answer.received_ms)) {
+    if (!facts_.under_fault(answer.node, answer.wanted_ms, answer.received_ms)) {
       return violation{topic::bytes, "it is the match's, in place of " + names_of(due)};
     }
   }

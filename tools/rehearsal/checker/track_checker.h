@@ -41,8 +41,7 @@ struct commentary_answer {
   std::uint64_t digest = 0;
   millis wanted_ms = 0;
   millis received_ms = 0;
-  std::string sound;              // kept only where there are breaks
-  bool picture_from_cdn = false;  // which carries no ads
+  std::string sound;  // kept only where there are breaks
 };
 
 class track_checker {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "overlay/input/sponsors.h"
+
 namespace touchline::rehearsal {
 
 std::string preference_history::violation_reason(const preference_state& shown, millis at_ms) const {
@@ -24,6 +26,31 @@ std::string preference_history::violation_reason(const preference_state& shown, 
   return shown.choice == next_choice || (next != confirmed.begin() && shown.choice == std::prev(next)->choice)
              ? ""
              : "that is not what the viewer had last chosen";
+}
+
+std::optional<preference_state> preference_history::newest_to_show(const model::catalogue& choices,
+                                                                   combination overlay, millis by_ms) const {
+  const auto shows = [&](combination chosen) {
+    const model::package* package = overlay::find_package(choices, chosen.sponsor);
+    return chosen.language == overlay.language && chosen.stats == overlay.stats &&
+           (package != nullptr
+                ? std::ranges::count(package->entries(), overlay.sponsor, &model::package_entry::sponsor) > 0
+                : chosen.sponsor == overlay.sponsor);
+  };
+  // It makes one change at a time, so only the first that was confirmed later can have been under way.
+  const auto* later =
+      std::ranges::find_if(confirmed, [by_ms](const auto& each) { return each.confirmed_ms > by_ms; });
+  for (const auto* each = later; each != confirmed.begin();) {
+    if (shows((--each)->choice) && violation_reason(*each, by_ms).empty()) {
+      return *each;
+    }
+  }
+  if (later != confirmed.end() ? shows(later->choice) : pending && shows(*pending)) {
+    return later != confirmed.end() ? *later : preference_state{confirmed.back().version + 1, *pending};
+  }
+  const auto stale = std::find_if(std::reverse_iterator(later), confirmed.rend(),
+                                  [&](const auto& each) { return shows(each.choice); });
+  return stale == confirmed.rend() ? std::nullopt : std::optional(*stale);
 }
 
 }  // namespace touchline::rehearsal

@@ -32,6 +32,9 @@ struct preference_history {
 
   /// Why a segment may not carry these, if it was requested or published at `at_ms`. Empty if it may.
   [[nodiscard]] std::string violation_reason(const preference_state& shown, millis at_ms) const;
+  /// For a segment with no viewer box: the last of those sent by then that its overlay can stand for.
+  [[nodiscard]] std::optional<preference_state> newest_to_show(const model::catalogue& choices,
+                                                               combination overlay, millis by_ms) const;
 };
 
 /// A request that got no segment.
@@ -91,6 +94,7 @@ struct response_record {
   std::string ads;  // that its viewer box names, with commas between
   bool has_receipt = false;
   bool from_cdn = false;
+  bool redirected = false;               // there, so it has no viewer box
   std::optional<segment_number> sought;  // the viewer has just jumped there
   bool rewound = false;
   bool departure = false;  // not an answer: the viewer left at `received_ms`

@@ -341,8 +341,7 @@ void virtual_viewer::fetch_commentary(const player::delivery& picture) {
   commentary_answer answer{.session = record_.session,
                            .number = picture.number,
                            .commentary = language < commentaries ? language : 0,
-                           .wanted_ms = context_.time.now_ms(),
-                           .picture_from_cdn = picture.from_cdn};
+                           .wanted_ms = context_.time.now_ms()};
   const auto track = static_cast<track_id>(rungs.size() + answer.commentary);
   if (std::exchange(commentary_track_, track) != track) {
     fetch_init(track);

@@ -162,8 +162,8 @@ void read_network(const toml::node& node, network_settings& network) {
   table.flag("https", network.https);
   if (table.find("cdn") != nullptr) {
     network.cdn = table.text("cdn");
-    if (network.cdn != "overflow" && network.cdn != "video") {
-      refuse(table.at("cdn").source(), R"(`cdn` is "overflow" or "video")");
+    if (network.cdn != "overflow" && network.cdn != "video" && network.cdn != "all") {
+      refuse(table.at("cdn").source(), R"(`cdn` is "overflow", "video" or "all")");
     }
   }
 }
