@@ -57,7 +57,8 @@ void require_own_names(const cluster::settings_file& file) {
     }
   }
   std::vector<std::string> services = file.etcd.endpoints;
-  services.insert(services.end(), {file.cdn.url, file.archive.url, file.sign_in.jwks_url});
+  services.insert(services.end(), {file.archive.url, file.sign_in.jwks_url});
+  std::ranges::transform(file.cdns, std::back_inserter(services), &cluster::cdn_settings::url);
   for (const std::string& url : services) {
     require_unlike(http::endpoint_of(http::split_url(url).origin).host, url);
   }

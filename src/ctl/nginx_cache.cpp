@@ -164,9 +164,12 @@ std::string upstream_tls(const std::string& ca_file) {
 }  // namespace
 
 std::string nginx_cache_settings(const cluster::settings_file& file, const nginx_cache_options& options) {
-  if (file.cdn.url.empty() || file.cdn.signing != "md5") {
-    throw std::runtime_error(
-        fmt::format(R"(nginx needs a url under [cdn] in {}, and signing = "md5")", file.path.string()));
+  const auto cdn = std::ranges::find_if(file.cdns, [&options](const cluster::cdn_settings& each) {
+    return each.signing == "md5" && (options.url.empty() || each.url == options.url);
+  });
+  if (cdn == file.cdns.end()) {
+    throw std::runtime_error(fmt::format(R"(nginx needs {} under [cdn] in {}, and signing = "md5")",
+                                         options.url.empty() ? "a url" : options.url, file.path.string()));
   }
   const cluster::secrets_file secrets = cluster::read_operators_secrets(file.resolve(file.keys_dir));
   const std::vector<upstream> edges = usable_edges(file, options.left_out);
@@ -180,8 +183,8 @@ std::string nginx_cache_settings(const cluster::settings_file& file, const nginx
     signing += fmt::format("  {} \"{}\";\n", signing.empty() ? "default" : cluster::cdn_key_id(secret),
                            quotable(secret, "cdn_secret"));
   }
-  const bool https = file.cdn.url.starts_with("https:");
-  const std::string listen = options.listen.empty() ? http::endpoint_of(file.cdn.url).port : options.listen;
+  const bool https = cdn->url.starts_with("https:");
+  const std::string listen = options.listen.empty() ? http::endpoint_of(cdn->url).port : options.listen;
   const std::string tls = fmt::format(
       "  ssl_certificate \"{}\";\n  ssl_certificate_key \"{}\";\n  ssl_protocols TLSv1.2 TLSv1.3;\n",
       options.certificate_file, options.key_file);

@@ -14,6 +14,7 @@ struct nginx_cache_options {
   std::string key_file = "/etc/nginx/touchline/privkey.pem";
   std::set<std::string> left_out;
   resolver addresses_of = system_addresses_of;
+  std::string url;  // which of the CDNs it is; if empty, the first that nginx can be
 };
 
 /// For nginx's `http` block. It holds the CDN's secrets, and accepts both of one that is being rotated.

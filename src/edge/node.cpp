@@ -68,12 +68,12 @@ class node final {
         backups_(context, *feed_, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts()) {
-    if (!context.settings.cdn.url.empty() && context.settings.secrets.cdn_secret.empty()) {
+    if (!context.settings.cdns.empty() && context.settings.secrets.cdn_secret.empty()) {
       throw std::runtime_error(
           "this host's keys have no cdn_secret; run 'touchline keys', and copy its folder again");
     }
     make_viewer_servers();
-    probe_cdn();
+    probe_cdns();
     if (!context.settings.agent_listen.empty()) {
       agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge()); });
     }
@@ -124,20 +124,19 @@ class node final {
     }
   }
 
-  void probe_cdn() {
+  void probe_cdns() {
     const cluster::node_settings& settings = context_.settings;
-    if (settings.cdn.url.empty()) {
-      return;
+    for (const cluster::cdn_settings& cdn : settings.cdns) {
+      const auto tell_loops = [this, which = static_cast<cdn_index>(cdn_probes_.size())](bool working) {
+        for (const auto& server : servers_) {
+          server->viewers().address().post(
+              [=](viewer_loop& own) { own.core().context().cdn.set_working(working, which); });
+        }
+      };
+      cdn_probes_.emplace_back(context_.loop, *feed_, context_.time,
+                               cdn_signer(cdn, [&settings] { return settings.secrets.cdn_secret; }),
+                               settings.ca_file, tell_loops);
     }
-    cdn_probe_.emplace(context_.loop, *feed_, context_.time,
-                       cdn_signer(settings.cdn, [&settings] { return settings.secrets.cdn_secret; }),
-                       settings.ca_file, [this](bool working) {
-                         for (const auto& server : servers_) {
-                           server->viewers().address().post([working](viewer_loop& own) {
-                             own.core().context().cdn.set_working(working);
-                           });
-                         }
-                       });
   }
 
   // What has yet to move to the control core is still in the one viewer loop's.
@@ -255,7 +254,7 @@ class node final {
   admin::routes operations_;
   std::vector<std::unique_ptr<viewer_server>> servers_;
   std::optional<balancer_agent> agent_;
-  std::optional<cdn_probe> cdn_probe_;
+  std::deque<cdn_probe> cdn_probes_;
 };
 
 }  // namespace

@@ -64,7 +64,7 @@ viewer_loop::viewer_loop(const control_parts& control, loop_index place, util::s
              .link = link,
              .on_wait = [this](millis wait_ms) { waits_.record(wait_ms); },
              .shared_urls = control.settings.shared_urls,
-             .cdn = control.settings.cdn,
+             .cdns = control.settings.cdns,
              .cdn_secret = [this] { return mirror_.secrets().cdn_secret; }}),
       joins_(edge_, control.settings.sign_in.max_sessions, &playlists_.timelines()),
       provider_(control.provider != nullptr
@@ -79,7 +79,7 @@ viewer_loop::viewer_loop(const control_parts& control, loop_index place, util::s
               {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, territories_,
                std::bind_front(&viewer_loop::handle_other, this)}),
       self_(clock, inbox, *this) {
-  if (!control.settings.cdn.url.empty()) {
+  if (!control.settings.cdns.empty()) {
     shared_route_.emplace(edge_, core_.segments(), known.secrets());
   }
   known.watch([this](const feed::match& match) { playlists_.match_changed(match); });

@@ -67,6 +67,7 @@ action declare_nginx(CLI::App& app) {
   auto options = std::make_shared<ctl::nginx_cache_options>();
   add_cluster_option(app, *cluster);
   app.add_option("--listen", options->listen, "ADDRESS:PORT (every interface, at the port of the CDN's URL)");
+  app.add_option("--url", options->url, "Which of several CDNs it is (the first)");
   app.add_option("--cache-dir", options->folder, "Where nginx keeps segments")->capture_default_str();
   app.add_option("--certificate", options->certificate_file, "nginx's PEM chain")->capture_default_str();
   app.add_option("--key", options->key_file, "Its private key")->capture_default_str();

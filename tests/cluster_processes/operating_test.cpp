@@ -226,7 +226,7 @@ TEST(Operating, EveryMetricInTheAlertRulesExists) {
   // Only a node that has a certificate reports on it.
   const running_cluster secure({.sites = 1, .machines = 1, .https = true});
   // The same goes for a CDN. This one is never asked, since its cluster has no match.
-  const running_cluster cached({.sites = 1, .machines = 1, .cdn = {.url = cluster.url("s0-m0")}});
+  const running_cluster cached({.sites = 1, .machines = 1, .cdn_urls = {cluster.url("s0-m0")}});
   const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", secure.file().operator_token);
   eventually([&] {
     http("POST", cluster.url("s0-m0") + "/v1/matches/cup/sessions", cluster.member_token(), usual_choice);

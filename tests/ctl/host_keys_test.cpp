@@ -25,7 +25,7 @@ class HostKeys : public ::testing::Test {
     apply_plan({.sites = {{"s0", {"e1"}}}, .origins = {"o1", "o2", "o3", "2001:db8::4"}}, file);
     std::ranges::find(file.nodes, "origin0", &cluster::node_section::name)->public_url =
         "https://in.example.com";
-    file.cdn.url = "https://cdn.example.com";
+    file.cdns = {{"https://cdn.example.com"}};
     create_cluster(file);
     cluster::write_host_keys(file);
   }

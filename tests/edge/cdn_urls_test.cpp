@@ -2,6 +2,8 @@
 
 #include "edge/cdn/cdn_signer.h"
 #include "edge/cdn/shared_object.h"
+#include "support/scratch_folder.h"
+#include "util/files.h"
 
 namespace touchline::edge {
 namespace {
@@ -24,6 +26,20 @@ TEST(cdn_urls, can_be_signed_with_an_hmac_that_lets_a_player_add_parameters) {
 TEST(cdn_urls, last_for_thirty_seconds_and_name_the_edge_for_a_miss) {
   const cdn_signer signer({.url = "https://cdn"}, [] { return "secret"; });
   EXPECT_THAT(signer.url_of("/a", 1'000'000, 7), ::testing::ContainsRegex("&expires=1030&.*&edge=7$"));
+}
+
+TEST(cdn_urls, are_not_signed_with_a_key_that_the_cdn_could_not_have) {
+  const testing::scratch_folder scratch;
+  const std::string file = scratch.path() / "key";
+  for (const auto& [signing, key, mend] : {std::tuple("akamai", "not hex", "hex digits"),
+                                           {"akamai", "abc", "hex digits"},
+                                           {"hmac-sha256", " \n", "must hold the key"},
+                                           {"cloudfront", "0123", "ECDSA"}}) {
+    util::write_file(file, key);
+    const cluster::cdn_settings cdn{.url = "https://cdn", .signing = signing, .key_file = file};
+    EXPECT_THAT([&cdn] { cdn_signer(cdn, nullptr); },
+                ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr(mend)));
+  }
 }
 
 TEST(cdn_urls, give_each_object_a_path_of_its_own) {

@@ -163,7 +163,7 @@ TEST(room, a_cdn_lifts_the_limit_only_for_those_who_can_use_it) {
   three_links net;
   edge::load_controller& load = net.edges[0].core.load();
   const edge::edge_context& parts = net.edges[0].core.context();
-  edge::cdn_overflow cdn(parts.clock, parts.time, parts.viewers, load, {.url = "https://cdn.test"},
+  edge::cdn_overflow cdn(parts.clock, parts.time, parts.viewers, load, {{.url = "https://cdn.test"}},
                          [] { return "secret"; });
   cdn.set_working(true);
   for (std::uint64_t viewer = 0; viewer < 500 && parts.viewers.count() < load.limit(); ++viewer) {

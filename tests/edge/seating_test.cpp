@@ -75,7 +75,7 @@ TEST_F(seats, those_whose_places_have_lapsed_come_after_those_who_stayed) {
 TEST_F(seats, rewinders_send_no_live_viewer_to_the_cdn) {
   const edge::edge_context& parts = machine.core.context();
   edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, machine.core.load(),
-                         {.url = "https://cdn.test"}, [] { return "secret"; });
+                         {{.url = "https://cdn.test"}}, [] { return "secret"; });
   cdn.set_working(true);
   match.info.mutable_choices()->set_rewind_s(3600);
   for (std::uint64_t id = 0; id < 40; ++id) {

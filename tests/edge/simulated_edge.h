@@ -196,7 +196,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
               .time = time_,
               .signer = signer,
               .link = *this,
-              .cdn = around_.cdn,
+              .cdns = std::vector(around_.cdn.url.empty() ? 0 : 1, around_.cdn),
               .cdn_secret = [] { return "secret"; }}) {}
 
   /// The request has reached this host. It is read when the loop gets to it.

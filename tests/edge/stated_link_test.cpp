@@ -267,7 +267,7 @@ TEST_F(few_viewers, a_viewer_whose_video_comes_from_elsewhere_reserves_none_of_t
 TEST_F(few_viewers, a_cdn_takes_as_many_as_the_link_cannot_send_a_backlog_to_in_time) {
   machine.costs.stated_mbit_s = 24;  // 263 ms for each segment
   play(3, 100);
-  edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, load, {.url = "https://cdn.test"},
+  edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, load, {{.url = "https://cdn.test"}},
                          [] { return "secret"; });
   cdn.set_working(true);
   const auto left_here_after_another_segment = [&] {

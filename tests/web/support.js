@@ -95,10 +95,10 @@ async function launch(t, env, sites, options) {
     command: (name, ...args) => run(PROGRAM, name, "--cluster", dir, ...args),
     start: (name, ...args) => start(name, "--cluster", dir, ...args),
     startFeed: (...args) => start("feed", "--cluster", dir, ...args),
-    async join(match, choices = {}) {
+    async join(match, choices = {}, member = token) {
       const init = {
         method: "POST",
-        headers: { Authorization: `Bearer ${token}` },
+        headers: { Authorization: `Bearer ${member}` },
         body: JSON.stringify({ ...CHOICES, ...choices }),
       };
       return eventually("a join", async () => {

@@ -47,7 +47,8 @@ struct local_cluster_options {
   bool agent_ports = false;  // each edge gets one, after the last node's ports
   /// With no `shared_url`, a new cluster gets that of balancer.h. Its owner must run the balancer.
   bool own_balancer = false;
-  cluster::cdn_settings cdn;
+  std::vector<std::string> cdn_urls;
+  std::string cdn_carries = "overflow";
   cluster::sign_in_settings sign_in;
   cluster::geo_settings geo;
   cluster::etcd_section etcd;

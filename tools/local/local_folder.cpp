@@ -58,7 +58,9 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
       nodes.add_edge(site, addresses.next());
     }
   }
-  file.cdn = options.cdn;
+  for (const std::string& url : options.cdn_urls) {
+    file.cdns.push_back({url, options.cdn_carries});
+  }
   // With a core set aside for each edge, each keeps to its own. Edges that share cores do better unpinned.
   file.pin_edges = file.nodes.size() == options.cores.size() && options.threads <= 1;
   for (std::uint32_t origin = 0; origin < options.origins; ++origin) {

@@ -142,9 +142,10 @@ action declare_up(CLI::App& app) {
   app.add_option("--link-mbit-s", cluster.link_mbit_s,
                  "What each edge of a new cluster takes its link to carry")
       ->check(CLI::PositiveNumber);
-  app.add_option("--cdn", cluster.cdn.url,
-                 "The URL of your own cache, for a new cluster. See 'touchline nginx'");
-  app.add_option("--cdn-carries", cluster.cdn.carries, "What it carries (overflow)")
+  app.add_option("--cdn", cluster.cdn_urls,
+                 "The URL of your own cache, for a new cluster. Repeat it for several. See 'touchline nginx'")
+      ->allow_extra_args(false);
+  app.add_option("--cdn-carries", cluster.cdn_carries, "What it carries (overflow)")
       ->check(CLI::IsMember({"overflow", "video", "all"}));
   app.add_flag("--https", cluster.https, "Serve HTTPS under the cluster's own authority");
   app.add_option("--certificate", cluster.certificate_file,

@@ -23,9 +23,8 @@
 namespace touchline::rehearsal {
 namespace {
 
-cluster::cdn_settings cdn_for(const network_settings& network) {
-  return network.cdn.empty() ? cluster::cdn_settings{}
-                             : cluster::cdn_settings{local_cdn::draw_url(network.https), network.cdn};
+std::vector<std::string> cdn_urls_for(const network_settings& network) {
+  return local_cdn::draw_urls(network.cdn.empty() ? 0 : network.cdns, network.https);
 }
 
 /// Nobody looks the name up: each player goes to an edge near it, as under an anycast address.
@@ -110,7 +109,8 @@ class own_cluster {
             settings.network.links_stated ? shared_mbit_s_at(settings, 0) / settings.network.sites : 0,
         .https = settings.network.https,
         .shared_url = shared_url_for(settings),
-        .cdn = cdn_for(settings.network)});
+        .cdn_urls = cdn_urls_for(settings.network),
+        .cdn_carries = settings.network.cdn});
     nodes_->wait_until_healthy(start_timeout_ms);
     if (!settings.network.cdn.empty()) {
       cdn_.emplace(dir_);

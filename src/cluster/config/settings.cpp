@@ -108,7 +108,10 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.roster = roster_of(file);
   settings.listen = host_and_port(listen, node.port);
   settings.peer_listen = host_and_port(listen, node.peer_port);
-  settings.cdn = file.cdn;
+  settings.cdns = file.cdns;
+  for (cdn_settings& cdn : settings.cdns) {
+    cdn.key_file = file.resolve(cdn.key_file);
+  }
   settings.agent_listen = node.agent_port == 0 ? "" : host_and_port(listen, node.agent_port);
   for (const site_section& site : file.sites) {
     settings.shared_urls.push_back(file.shared_url_of(site));

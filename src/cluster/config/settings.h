@@ -36,11 +36,16 @@ struct geo_settings {
   std::string country_header;
 };
 
+constexpr std::size_t max_cdns = 8;
+
 /// A cache in front of the shared route.
 struct cdn_settings {
-  std::string url;  // empty if there is none
-  std::string carries = "overflow";
+  std::string url;
+  std::string carries = "overflow";  // the same for all of a cluster's
   std::string signing = "md5";
+  std::string key_file;  // if empty, it has the cluster's cdn_secret
+  std::string key_id;
+  std::uint32_t weight = 1;
 };
 
 /// How origins prove themselves to the key service that a match names, and it to them.
@@ -92,7 +97,7 @@ struct node_settings {
   std::string agent_listen;
   /// One for each site of the roster, which is empty if that site has none.
   std::vector<std::string> shared_urls;
-  cdn_settings cdn;
+  std::vector<cdn_settings> cdns;
   std::filesystem::path data_dir;
   std::filesystem::path keys_dir;
   keys secrets;  // replaced in place when they are rotated

@@ -45,7 +45,7 @@ class checker {
     }
     check_link(file_.link_mbit_s, 0);
     check_sign_in();
-    check_cdn();
+    check_cdns();
     check_archive();
     check_geo();
     check_whole();
@@ -177,15 +177,32 @@ class checker {
     require(problem.empty(), 0, "{}", problem);
   }
 
-  void check_cdn() const {
-    const cdn_settings& cdn = file_.cdn;
-    require(cdn.url.empty() || is_origin_url(cdn.url), 0,
-            "url '{}' under [cdn] must be like https://cdn.example.com, with no path or final slash",
-            cdn.url);
-    require(cdn.carries == "overflow" || cdn.carries == "video" || cdn.carries == "all", 0,
-            R"(carries under [cdn] is "overflow", "video" or "all")");
-    require(cdn.signing == "md5" || cdn.signing == "hmac-sha256", 0,
-            R"(signing under [cdn] is "md5" or "hmac-sha256")");
+  void check_cdns() const {
+    require(file_.cdns.size() <= max_cdns, 0, "there can be at most {} of [[cdn]]", max_cdns);
+    for (const cdn_settings& cdn : file_.cdns) {
+      require(!cdn.url.empty() && is_origin_url(cdn.url), 0,
+              "url '{}' under [cdn] must be like https://cdn.example.com, with no path or final slash",
+              cdn.url);
+      require(std::ranges::count(file_.cdns, cdn.url, &cdn_settings::url) == 1, 0,
+              "two of [[cdn]] have the url '{}'; give one a larger weight instead", cdn.url);
+      require(cdn.carries == "overflow" || cdn.carries == "video" || cdn.carries == "all", 0,
+              R"(carries under [cdn] is "overflow", "video" or "all")");
+      require(cdn.carries == file_.cdns.front().carries, 0, "give every [[cdn]] the same value of carries");
+      check_signing(cdn);
+    }
+  }
+
+  void check_signing(const cdn_settings& cdn) const {
+    const bool needs_key = cdn.signing == "akamai" || cdn.signing == "cloudfront";
+    require(needs_key || cdn.signing == "md5" || cdn.signing == "hmac-sha256", 0,
+            R"(signing under [cdn] is "md5", "hmac-sha256", "akamai" or "cloudfront")");
+    require(!needs_key || !cdn.key_file.empty(), 0, R"(signing = "{}" under [cdn] needs a key_file)",
+            cdn.signing);
+    require(cdn.signing != "md5" || cdn.key_file.empty(), 0,
+            R"(signing = "md5" under [cdn] uses cdn_secret, so leave out key_file)");
+    const bool has_id = !cdn.key_id.empty() && std::ranges::all_of(cdn.key_id, absl::ascii_isalnum);
+    require(cdn.signing == "cloudfront" ? has_id : cdn.key_id.empty(), 0,
+            R"(key_id under [cdn] goes with signing = "cloudfront", and is like K2JCJMDEHXQW5F)");
   }
 
   void check_archive() const {

@@ -77,7 +77,7 @@ struct settings_file {
   geo_settings geo;
   key_service_settings key_service;
   archive_settings archive;
-  cdn_settings cdn;
+  std::vector<cdn_settings> cdns;
   etcd_section etcd;
   std::vector<site_section> sites;
   std::vector<node_section> nodes;

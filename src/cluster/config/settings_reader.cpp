@@ -115,6 +115,23 @@ std::vector<Section> take_sections(toml::table& top, std::string_view key,
   return sections;
 }
 
+/// One [cdn], which names none while it has no url, or any number of [[cdn]].
+std::vector<cdn_settings> take_cdns(toml::table& top) {
+  std::vector<cdn_settings> cdns;
+  if (const toml::table* only = top["cdn"].as_table()) {
+    read_section(*only, cdn_table, "in [cdn]", cdns.emplace_back());
+    cdns.resize(cdns.front().url.empty() ? 0 : 1);
+  } else if (top["cdn"].is_array_of_tables()) {
+    for (const toml::node& each : *top["cdn"].as_array()) {
+      read_section(*each.as_table(), cdn_table, "in this [[cdn]]", cdns.emplace_back());
+    }
+  } else {
+    return cdns;
+  }
+  top.erase("cdn");
+  return cdns;
+}
+
 toml::table parse_toml(std::string_view text, const std::filesystem::path& path) {
   try {
     return toml::parse(text, path.string());
@@ -151,10 +168,7 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
     read_section(*geo, geo_table, "in [geo]", file.geo);
     top.erase("geo");
   }
-  if (const toml::table* cdn = top["cdn"].as_table()) {
-    read_section(*cdn, cdn_table, "in [cdn]", file.cdn);
-    top.erase("cdn");
-  }
+  file.cdns = take_cdns(top);
   if (const toml::table* archive = top["archive"].as_table()) {
     read_section(*archive, archive_table, "in [archive]", file.archive);
     top.erase("archive");

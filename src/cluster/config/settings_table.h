@@ -99,7 +99,13 @@ constexpr auto cdn_table = std::to_array<setting<cdn_settings>>({
      "'overflow': the video of those who do not fit. 'video': also that of every app that draws its own "
      "overlay. 'all': everyone's."},
     {"signing", &cdn_settings::signing, "",
-     "How viewers' URLs are signed: 'md5' for nginx's secure_link, or 'hmac-sha256' for bunny.net."},
+     "How viewers' URLs are signed: 'md5' for nginx's secure_link, 'hmac-sha256' for bunny.net, 'akamai' or "
+     "'cloudfront'."},
+    {"key_file", &cdn_settings::key_file, "path",
+     "The key that signs them, on each edge's host. If empty, that is the cluster's cdn_secret."},
+    {"key_id", &cdn_settings::key_id, "", "The id that CloudFront gave that key's public half."},
+    {"weight", &cdn_settings::weight, "",
+     "Its share of the sessions, where each of several is a [[cdn]]. With 0 it only stands by."},
 });
 
 constexpr auto archive_table = std::to_array<setting<archive_settings>>({

@@ -75,6 +75,17 @@ std::string reference(std::string_view title, const std::array<setting<Section>,
   return text;
 }
 
+std::string cdn_sections(const std::vector<cdn_settings>& cdns) {
+  if (cdns.size() <= 1) {
+    return "\n[cdn]\n" + with_help(cdn_table, cdns.empty() ? cdn_settings() : cdns.front());
+  }
+  std::string text;
+  for (const cdn_settings& cdn : cdns) {
+    text += without_defaults("cdn", cdn_table, cdn);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string to_toml(const site_section& site) {
@@ -86,13 +97,13 @@ std::string to_toml(const node_section& node) {
 }
 
 std::string to_toml(const settings_file& file) {
-  std::string text =
-      "# Touchline Edge. Every host has the same copy of this file.\n" + with_help(top_settings, file) +
-      "\n[sign_in]\n" + with_help(sign_in_table, file.sign_in) + "\n[geo]\n" +
-      with_help(geo_table, file.geo) + "\n[key_service]\n" + with_help(key_service_table, file.key_service) +
-      "\n[cdn]\n" + with_help(cdn_table, file.cdn) + "\n[archive]\n" +
-      with_help(archive_table, file.archive) + "\n[etcd]\n" + with_help(etcd_settings, file.etcd) +
-      "\n# Add sites and nodes at the end of the file. Never move or delete one.\n";
+  std::string text = "# Touchline Edge. Every host has the same copy of this file.\n" +
+                     with_help(top_settings, file) + "\n[sign_in]\n" +
+                     with_help(sign_in_table, file.sign_in) + "\n[geo]\n" + with_help(geo_table, file.geo) +
+                     "\n[key_service]\n" + with_help(key_service_table, file.key_service) +
+                     cdn_sections(file.cdns) + "\n[archive]\n" + with_help(archive_table, file.archive) +
+                     "\n[etcd]\n" + with_help(etcd_settings, file.etcd) +
+                     "\n# Add sites and nodes at the end of the file. Never move or delete one.\n";
   for (const site_section& site : file.sites) {
     text += to_toml(site);
   }

@@ -18,17 +18,15 @@ constexpr std::uint32_t returns_one_in = 10;
 }  // namespace
 
 cdn_overflow::cdn_overflow(util::scheduler& clock, const cluster::cluster_clock& time, viewer_table& viewers,
-                           load_controller& load, const cluster::cdn_settings& settings,
-                           std::function<std::string()> secret)
+                           load_controller& load, const std::vector<cluster::cdn_settings>& cdns,
+                           const std::function<std::string()>& secret)
     : clock_(clock),
       viewers_(viewers),
       load_(load),
-      configured_(!settings.url.empty()),
-      carries_apps_(settings.carries == "video"),
-      carries_all_(settings.carries == "all"),
-      pointers_(
-          clock, time,
-          configured_ ? std::vector{cdn_signer(settings, std::move(secret))} : std::vector<cdn_signer>()),
+      configured_(!cdns.empty()),
+      carries_apps_(configured_ && cdns.front().carries == "video"),
+      carries_all_(configured_ && cdns.front().carries == "all"),
+      pointers_(clock, time, cdns, secret),
       sweep_(clock) {
   if (configured_) {
     sweep_.every(segment_period_ms,

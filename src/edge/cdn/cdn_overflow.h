@@ -17,8 +17,8 @@ class load_controller;
 class cdn_overflow {
  public:
   cdn_overflow(util::scheduler& clock, const cluster::cluster_clock& time, viewer_table& viewers,
-               load_controller& load, const cluster::cdn_settings& settings,
-               std::function<std::string()> secret);
+               load_controller& load, const std::vector<cluster::cdn_settings>& cdns,
+               const std::function<std::string()>& secret);
 
   [[nodiscard]] bool configured() const { return configured_; }
   /// Of a request for a whole segment or a playlist.

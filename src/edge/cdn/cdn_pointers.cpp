@@ -15,14 +15,18 @@ constexpr millis avoid_failed_ms = 30'000;
 double score_of(const cluster::cdn_settings& cdn, const session_id& session) {
   const double uniform =
       std::ldexp(static_cast<double>(util::stable_hash(cdn.url, session.random) >> 12) + 0.5, -52);
-  return -1 / std::log(uniform);
+  return cdn.weight / -std::log(uniform);
 }
 
 }  // namespace
 
 cdn_pointers::cdn_pointers(util::scheduler& clock, const cluster::cluster_clock& time,
-                           std::vector<cdn_signer> cdns)
-    : clock_(clock), time_(time), cdns_(std::move(cdns)), period_(clock) {
+                           const std::vector<cluster::cdn_settings>& cdns,
+                           const std::function<std::string()>& secret)
+    : clock_(clock), time_(time), period_(clock) {
+  for (const cluster::cdn_settings& each : cdns) {
+    cdns_.emplace_back(each, secret);
+  }
   if (!cdns_.empty()) {
     period_.every(segment_period_ms, [this] { misses_.end_period(); });
   }

@@ -18,7 +18,8 @@ namespace touchline::edge {
 
 class cdn_pointers {
  public:
-  cdn_pointers(util::scheduler& clock, const cluster::cluster_clock& time, std::vector<cdn_signer> cdns);
+  cdn_pointers(util::scheduler& clock, const cluster::cluster_clock& time,
+               const std::vector<cluster::cdn_settings>& cdns, const std::function<std::string()>& secret);
 
   void set_working(cdn_index which, bool working) { working_[which] = working; }
   [[nodiscard]] bool works(cdn_index which) const { return working_[which]; }

@@ -2,7 +2,10 @@
 // object's URL cannot make another's from it. It is in the query, outside the cache's key.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -17,9 +20,9 @@ constexpr millis cdn_url_lifetime_ms = 30'000;
 
 class cdn_signer {
  public:
-  /// The secret may change between calls.
-  cdn_signer(cluster::cdn_settings settings, std::function<std::string()> secret)
-      : settings_(std::move(settings)), secret_(std::move(secret)) {}
+  /// The cluster's secret may change between calls. It reads any `key_file` now, and throws if that holds no
+  /// key that it can use.
+  cdn_signer(cluster::cdn_settings settings, std::function<std::string()> secret);
 
   [[nodiscard]] const cluster::cdn_settings& settings() const { return settings_; }
   /// `now_ms` is Unix time. A cache that can choose its origin takes a miss to the edge `via`.
@@ -29,6 +32,7 @@ class cdn_signer {
  private:
   cluster::cdn_settings settings_;
   std::function<std::string()> secret_;
+  std::shared_ptr<EVP_PKEY> private_key_;  // CloudFront's
 };
 
 }  // namespace touchline::edge

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "cluster/config/settings.h"
 #include "model/impression.h"
 #include "model/types.h"
 
@@ -33,7 +34,7 @@ struct track_segment {
 
 /// A CDN's place in the settings.
 using cdn_index = std::uint8_t;
-using cdn_set = std::bitset<8>;
+using cdn_set = std::bitset<cluster::max_cdns>;
 
 struct cdn_pointer {
   track_segment to;

@@ -33,7 +33,8 @@ bool is_of(const model::seal& sealed, const shared_object& wanted) {
   }
   const bool clean = wanted.source.clean;
   const bool marked = !sealed.mark_key().empty();
-  if (clean && (marked || wanted.source.ads || model::find_base(sealed, track, model::clean_base) == nullptr)) {
+  if (clean &&
+      (marked || wanted.source.ads || model::find_base(sealed, track, model::clean_base) == nullptr)) {
     return false;
   }
   const std::optional<combination>& variant = wanted.variant;

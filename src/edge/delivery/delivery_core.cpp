@@ -17,7 +17,7 @@ delivery_core::delivery_core(const delivery_context& context)
       load_(context.clock, context.view, context.link, viewers_, renditions_),
       door_(context.clock, context.link,
             [this] { return door::conditions{viewers_.count(), health_.panicking(), health_.loops()}; }),
-      cdn_(context.clock, context.time, viewers_, load_, context.cdn, context.cdn_secret),
+      cdn_(context.clock, context.time, viewers_, load_, context.cdns, context.cdn_secret),
       stats_(context.clock, context.on_wait),
       feed_waiters_(context.clock, util::priority::reads),
       placement_(placement::make_placement_service(

@@ -28,7 +28,7 @@ struct delivery_context {
   /// Hears the wait of every request that was held until its segment came.
   std::function<void(millis)> on_wait = [](millis) {};
   std::vector<std::string> shared_urls;
-  cluster::cdn_settings cdn;
+  std::vector<cluster::cdn_settings> cdns;
   std::function<std::string()> cdn_secret;
 };
 

@@ -67,7 +67,8 @@ struct segment_request : segment_ask {
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key_for(const content& shown) const {
     return {{match->info.id(), number, track, part, redraws, shown.slate,
-             decrypts_every_slice && has_bands_in(shown), shown.ads, by_cdn && takes_boxes() && shown.variant, shown.clean},
+             decrypts_every_slice && has_bands_in(shown), shown.ads, by_cdn && takes_boxes() && shown.variant,
+             shown.clean},
             variant_in(shown)};
   }
   [[nodiscard]] render::object_key key() const { return key_for(shows); }

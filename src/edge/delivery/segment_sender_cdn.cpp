@@ -55,7 +55,8 @@ bool segment_sender::point_to_cdn(http::response& response, const segment_reques
   viewer_slot& viewer = *request.viewer;
   cdn_pointers& cdns = edge_.cdn.pointers();
   const content there{.variant = request.is_audio() || request.takes_boxes() ? std::nullopt : ready.variant,
-                      .ads = ready.ads, .clean = request.shows.clean};
+                      .ads = ready.ads,
+                      .clean = request.shows.clean};
   const cdn_index at = cdns.cdn_for(viewer.place.session.session, viewer.cdn);
   const std::string url = cdns.url_of(
       at, shared_object::of(sealed, request.key_for(there).source, there.variant), edge_.view.self());

@@ -40,7 +40,9 @@ def bounds(history: History, match: Match) -> tuple[int, int]:
 def _possible(viewer: Viewer) -> set[int]:
     """The host can also have had an answer that the player gave up on."""
     numbers = {one.number for one in viewer.deliveries if one.segment.viewer.get("receipt")}
-    numbers |= {one.number for one in viewer.deliveries if one.redirect and one.segment.overlay.get("sponsor")}
+    numbers |= {
+        one.number for one in viewer.deliveries if one.redirect and one.segment.overlay.get("sponsor")
+    }
     boxes = (one.segment.viewer for one in viewer.deliveries)
     numbers |= {box["previous"]["segment"] for box in boxes if "previous" in box}
     numbers |= {number_in(one) for one in viewer.requests("GET", ".m4s") if one.status == 0}
@@ -69,5 +71,8 @@ def _sure(history: History, viewer: Viewer) -> set[int]:
     return {
         one.number
         for one in viewer.deliveries
-        if one.segment.viewer.get("receipt") and not (one.ads or one.by_cdn) and is_stored(one) and is_whole(one)
+        if one.segment.viewer.get("receipt")
+        and not (one.ads or one.by_cdn)
+        and is_stored(one)
+        and is_whole(one)
     } - set(Book(viewer).impressions)

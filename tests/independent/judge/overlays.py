@@ -55,7 +55,11 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
             yield Finding("parts.early_receipt", f"{where} is not the last part")
     completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
     if delivery.ads:
-        earns = delivery.part is None and not where.is_at_cdn and not viewer.match.may_have_forgotten_pod(delivery)
+        earns = (
+            delivery.part is None
+            and not where.is_at_cdn
+            and not viewer.match.may_have_forgotten_pod(delivery)
+        )
         if not overlay["plain"] or earns and not own.get("receipt"):
             yield Finding("bytes.plain_or_not", f"{where} is an ad with an overlay, or with no receipt")
     elif not where.is_at_cdn and (

@@ -10,7 +10,10 @@ def judge(history: History) -> Iterator[Finding]:
         for name, terms in viewer.match.packages.items():
             turns: dict[int, str] = {}
             for copy in (one for one in viewer.deliveries if not one.segment.overlay["plain"]):
-                sponsor, chosen = copy.segment.overlay["sponsor"], copy.segment.viewer.get("preferences") or {}
+                sponsor, chosen = (
+                    copy.segment.overlay["sponsor"],
+                    copy.segment.viewer.get("preferences") or {},
+                )
                 if chosen.get("sponsor") == name and turns.setdefault(copy.number, sponsor) != sponsor:
                     yield Finding("packages.turn_changes", f"{copy.exchange} is not {turns[copy.number]}'s")
             shown, country = Counter(turns.values()), viewer.join.country

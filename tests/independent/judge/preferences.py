@@ -100,7 +100,9 @@ class _Choices:
             turns = sponsors.may_stand_for(match, delivery.number, chosen["sponsor"])
             return shown in [_choices(chosen | {"sponsor": sponsor}) for sponsor in turns]
 
-        attempts = [one for one in self._changes if one.began <= where.ended and may_show(json.loads(one.sent))]
+        attempts = [
+            one for one in self._changes if one.began <= where.ended and may_show(json.loads(one.sent))
+        ]
         base = match.segments.get(delivery.number)
         confirmed_by = max(where.began, base.sent if base else 0) - _GRACE_MS
         if not attempts:

@@ -32,25 +32,26 @@ std::optional<preference_state> preference_history::newest_to_show(const model::
                                                                    combination overlay, millis by_ms) const {
   const auto shows = [&](combination chosen) {
     const model::package* package = overlay::find_package(choices, chosen.sponsor);
+    const bool has_sponsor = package != nullptr ? std::ranges::count(package->entries(), overlay.sponsor,
+                                                                     &model::package_entry::sponsor) > 0
+                                                : chosen.sponsor == overlay.sponsor;
     return chosen.language == overlay.language && chosen.stats == overlay.stats &&
-           (package != nullptr
-                ? std::ranges::count(package->entries(), overlay.sponsor, &model::package_entry::sponsor) > 0
-                : chosen.sponsor == overlay.sponsor);
+           (overlay.sponsor == no_sponsor ? chosen.picture != picture_choice::cards
+                                          : has_sponsor && chosen.picture != picture_choice::clean);
   };
   // It makes one change at a time, so only the first that was confirmed later can have been under way.
   const auto* later =
       std::ranges::find_if(confirmed, [by_ms](const auto& each) { return each.confirmed_ms > by_ms; });
-  for (const auto* each = later; each != confirmed.begin();) {
-    if (shows((--each)->choice) && violation_reason(*each, by_ms).empty()) {
-      return *each;
-    }
+  const auto last = std::find_if(std::reverse_iterator(later), confirmed.rend(),
+                                 [&](const auto& each) { return shows(each.choice); });
+  const auto earlier = last == confirmed.rend() ? std::nullopt : std::optional(*last);
+  if (earlier && violation_reason(*earlier, by_ms).empty()) {
+    return earlier;
   }
   if (later != confirmed.end() ? shows(later->choice) : pending && shows(*pending)) {
     return later != confirmed.end() ? *later : preference_state{confirmed.back().version + 1, *pending};
   }
-  const auto stale = std::find_if(std::reverse_iterator(later), confirmed.rend(),
-                                  [&](const auto& each) { return shows(each.choice); });
-  return stale == confirmed.rend() ? std::nullopt : std::optional(*stale);
+  return earlier;
 }
 
 }  // namespace touchline::rehearsal

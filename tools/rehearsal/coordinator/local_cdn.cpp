@@ -33,27 +33,15 @@ client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_
 {}}}
 )";
 
-}  // namespace
-
-std::string local_cdn::draw_url(bool https) {
-  return fmt::format("{}://127.{}.{}.{}:8443", https ? "https" : "http", network, util::random_u64() % 250,
-                     1 + (util::random_u64() % 250));
-}
-
-bool local_cdn::has_address(std::uint32_t address) {
-  return (address >> 16 & 0xff) == network;
-}
-
-local_cdn::local_cdn(const std::filesystem::path& cluster)
-    : folder_(std::filesystem::absolute(cluster) / "data/cdn") {
-  if (!std::filesystem::exists(program)) {
-    throw std::runtime_error("a scenario with a CDN needs nginx; install Debian's package of that name");
-  }
-  const cluster::settings_file file = cluster::read_settings_file(cluster / cluster::settings_file_name);
-  const io::endpoint own = http::endpoint_of(file.cdn.url);
-  const ctl::nginx_cache_options options{own.host + ":" + own.port, folder_ / "cache", folder_ / "chain.pem",
-                                         folder_ / "key.pem"};
-  std::filesystem::create_directories(folder_);
+void write_settings(const cluster::settings_file& file, const std::string& url,
+                    const std::filesystem::path& folder) {
+  const io::endpoint own = http::endpoint_of(url);
+  const ctl::nginx_cache_options options{.listen = own.host + ":" + own.port,
+                                         .folder = folder / "cache",
+                                         .certificate_file = folder / "chain.pem",
+                                         .key_file = folder / "key.pem",
+                                         .url = url};
+  std::filesystem::create_directories(folder);
   if (file.https) {
     const auto [certificate_file, key_file] = cluster::own_authority(file);
     const cluster::certified_key issued = cluster::issue_certificate(
@@ -61,31 +49,66 @@ local_cdn::local_cdn(const std::filesystem::path& cluster)
     util::write_file(options.certificate_file, issued.certificate);
     util::write_file(options.key_file, issued.key);
   }
-  util::write_file(folder_ / "pulls.log", "");
-  util::write_file(folder_ / "nginx.conf", fmt::format(around, ctl::nginx_cache_settings(file, options)));
-  start();
+  util::write_file(folder / "pulls.log", "");
+  util::write_file(folder / "nginx.conf", fmt::format(around, ctl::nginx_cache_settings(file, options)));
 }
 
-void local_cdn::start() {
-  nginx_.emplace(ctl::child_options{.argv = {program, "-p", folder_, "-e", "stderr", "-c", "nginx.conf"},
-                                    .log = folder_ / "../../logs/cdn.log"});
+}  // namespace
+
+std::vector<std::string> local_cdn::draw_urls(std::uint32_t count, bool https) {
+  const std::uint64_t group = util::random_u64() % 250;
+  const std::uint64_t first = 1 + (util::random_u64() % 240);
+  std::vector<std::string> urls;
+  for (std::uint64_t last = first; last < first + count; ++last) {
+    urls.push_back(fmt::format("{}://127.{}.{}.{}:8443", https ? "https" : "http", network, group, last));
+  }
+  return urls;
+}
+
+bool local_cdn::has_address(std::uint32_t address) {
+  return (address >> 16 & 0xff) == network;
+}
+
+local_cdn::local_cdn(const std::filesystem::path& cluster) {
+  if (!std::filesystem::exists(program)) {
+    throw std::runtime_error("a scenario with a CDN needs nginx; install Debian's package of that name");
+  }
+  const cluster::settings_file file = cluster::read_settings_file(cluster / cluster::settings_file_name);
+  for (const cluster::cdn_settings& cdn : file.cdns) {
+    const auto folder = std::filesystem::absolute(cluster) / fmt::format("data/cdn{}", caches_.size());
+    write_settings(file, cdn.url, folder);
+    caches_.emplace_back().folder = folder;
+    caches_.back().start();
+  }
+}
+
+void local_cdn::cache::start() {
+  nginx.emplace(ctl::child_options{.argv = {program, "-p", folder, "-e", "stderr", "-c", "nginx.conf"},
+                                   .log = folder / "../../logs" / folder.filename().concat(".log")});
 }
 
 void local_cdn::fail(action what) {
-  nginx_->signal(what == action::kill ? SIGKILL : SIGSTOP);
+  caches_.front().nginx->signal(what == action::kill ? SIGKILL : SIGSTOP);
 }
 
 void local_cdn::recover() {
-  nginx_->signal(SIGCONT);
-  if (!nginx_->running()) {
-    start();
+  cache& first = caches_.front();
+  first.nginx->signal(SIGCONT);
+  if (!first.nginx->running()) {
+    first.start();
   }
 }
 
 util::json local_cdn::pulls() const {
-  const std::vector<std::string> paths =
-      absl::StrSplit(util::read_file(folder_ / "pulls.log"), '\n', absl::SkipEmpty());
-  return {{"objects", std::set(paths.begin(), paths.end()).size()}, {"pulls", paths.size()}};
+  std::size_t objects = 0;
+  std::size_t pulls = 0;
+  for (const cache& each : caches_) {
+    const std::vector<std::string> paths =
+        absl::StrSplit(util::read_file(each.folder / "pulls.log"), '\n', absl::SkipEmpty());
+    objects += std::set(paths.begin(), paths.end()).size();
+    pulls += paths.size();
+  }
+  return {{"objects", objects}, {"pulls", pulls}};
 }
 
 }  // namespace touchline::rehearsal

@@ -32,7 +32,8 @@ struct network_settings {
   double max_viewer_mbit_s = 0;
   bool links_stated = false;  // the edges are told the rates that the links have at the start
   bool https = false;
-  std::string cdn;  // what a CDN carries, as under [cdn] in the settings; empty for none
+  std::string cdn;         // what a CDN carries, as under [cdn] in the settings; empty for none
+  std::uint32_t cdns = 1;  // of equal weight. A fault hits the first.
 };
 
 /// Real video, in place of stand-in bytes.

@@ -132,7 +132,7 @@ void read_network(const toml::node& node, network_settings& network) {
   const section table(node, "[network]",
                       {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "origin_rtt_ms",
                        "link_mbit_s", "packets_s", "shared_mbit_s", "shared_queue_ms", "shared_by_nodes",
-                       "other_downloads", "cdn", "links_stated", "viewer_mbit_s", "https"});
+                       "other_downloads", "cdn", "cdns", "links_stated", "viewer_mbit_s", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, max_viewers);
@@ -160,7 +160,8 @@ void read_network(const toml::node& node, network_settings& network) {
     refuse(node.source(), "`packets_s` cannot be combined with a limit in Mbit/s; leave one of them out");
   }
   table.flag("https", network.https);
-  if (table.find("cdn") != nullptr) {
+  if (table.find("cdn") != nullptr || table.find("cdns") != nullptr) {
+    table.optional("cdns", network.cdns, 1, 8);
     network.cdn = table.text("cdn");
     if (network.cdn != "overflow" && network.cdn != "video" && network.cdn != "all") {
       refuse(table.at("cdn").source(), R"(`cdn` is "overflow", "video" or "all")");
