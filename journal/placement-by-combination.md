@@ -51,6 +51,8 @@ now stops at the mean, and the slack is left to each maker's own. The headlines 
 
 ## Repeating it
 
+These commands work at 0a10ac17. Since placement moved to the control loop, the losing designs run only in the simulation.
+
     ninja -C build/release touchline touchline_rival
     build/release/touchline rehearse experiments/placement/large_segments.toml --duration 50 --threads 1
     PLACEMENT_DESIGN=by-hash build/release/touchline_rival rehearse experiments/placement/large_segments.toml \

@@ -25,8 +25,8 @@ bool should_move_on(const edge_context& edge, const session_claims& session) {
          edge.placement.relief(session).has_value();
 }
 
-std::uint32_t balancer_weight(const edge_context& edge) {
-  return std::max<std::uint32_t>(std::lround(100 * edge.placement.free_share()), 1);
+std::uint32_t balancer_weight(const placement::placement_service& places) {
+  return std::max<std::uint32_t>(std::lround(100 * places.free_share()), 1);
 }
 
 balancer_agent::balancer_agent(io::loop& loop, const std::string& host_and_port,

@@ -27,7 +27,7 @@ bool should_move_on(const edge_context& edge, const session_claims& session);
 
 /// A ready edge's free_share(), in percent. It is at least 1: a balancer whose edges
 /// all said 0 would turn away a lost site's players, for whom each edge keeps a reserve.
-std::uint32_t balancer_weight(const edge_context& edge);
+std::uint32_t balancer_weight(const placement::placement_service& places);
 
 /// Answers each connection of HAProxy's agent check with a line that gives the weight.
 class balancer_agent {

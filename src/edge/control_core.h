@@ -7,6 +7,7 @@
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
 #include "edge/health/health_source.h"
+#include "edge/load/machine_load.h"
 #include "feed/follower.h"
 #include "feed/relay/outage_monitor.h"
 #include "placement/placement_service.h"
@@ -44,6 +45,8 @@ class control_core {
   [[nodiscard]] const control_context& context() const { return context_; }
   health_source& health() { return health_; }
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
+  machine_load& load() { return load_; }
+  [[nodiscard]] const machine_load& load() const { return load_; }
 
  private:
   control_context context_;
@@ -52,6 +55,9 @@ class control_core {
   render::render_cache cache_{{context_.clock, context_.inbox, context_.peers, context_.view, context_.gossip,
                                health_.peers(), context_.feed, context_.compositor, context_.run,
                                context_.threads, context_.placement.cores}};
+  machine_load load_{{context_.clock, context_.inbox, context_.peers, context_.view, context_.gossip,
+                      health_.peers(), context_.outage, context_.placement, context_.loops,
+                      context_.takes_viewers, context_.painter, &cache_}};
 };
 
 }  // namespace touchline::edge

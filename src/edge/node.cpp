@@ -75,7 +75,8 @@ class node final {
     make_viewer_servers();
     probe_cdns();
     if (!context.settings.agent_listen.empty()) {
-      agent_.emplace(context.loop, context.settings.agent_listen, [this] { return balancer_weight(edge()); });
+      agent_.emplace(context.loop, context.settings.agent_listen,
+                     [this] { return balancer_weight(places()); });
     }
     feed_->follow_panic([this] { return control_.health().peers().panicking(); });
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
@@ -139,9 +140,7 @@ class node final {
     }
   }
 
-  // What has yet to move to the control core is still in the one viewer loop's.
-  [[nodiscard]] delivery_core& core() const { return servers_.front()->viewers().core(); }
-  [[nodiscard]] const edge_context& edge() const { return core().context(); }
+  [[nodiscard]] const placement::placement_service& places() const { return control_.load().placement(); }
 
   void note_feed_lag(const feed::match& match) {
     if (match.seals.empty()) {
@@ -185,13 +184,12 @@ class node final {
     if (!feed_->current() || !session_store_->ready() || !status_.required().leased()) {
       return "This node is catching up or has lost the feed. Use another, or wait.";
     }
-    return edge().placement.should_be_avoided() ? painter_problem() : "";
+    return places().should_be_avoided() ? painter_problem() : "";
   }
 
   [[nodiscard]] bool only_awaits_origins() const {
     return !feed_->current() && !feed_->cut_off() && feed_->confirmed_ms() && session_store_->ready() &&
-           !status_.missed_a_rotation() && !monitor_.has_stuck_loop() &&
-           !edge().placement.should_be_avoided();
+           !status_.missed_a_rotation() && !monitor_.has_stuck_loop() && !places().should_be_avoided();
   }
 
   admin::node_facts facts() {
@@ -203,22 +201,19 @@ class node final {
             .status = [this](http::response_handle reply) { status_.serve(reply); },
             .read_blob = std::bind_front(&feed::follower::fetch, feed_.get()),
             .draining = [this] { return context_.view.leaving(); },
-            .weight = [this] { return balancer_weight(edge()); },
+            .weight = [this] { return balancer_weight(places()); },
             .only_awaits_origins = [this] { return only_awaits_origins(); }};
   }
 
   [[nodiscard]] admin::edge_figures figures() const {
     admin::edge_figures all = monitor_.figures();
-    all.viewers = edge().viewers.count();
-    all.capacity = edge().placement.capacity();
-    all.limit = edge().placement.limit();
-    all.limit_with_reserve = edge().placement.limit_with_reserve();
-    all.delay_ms = core().load().delay_ms();
-    all.short_of = core().load().short_of();
-    all.guests = edge().viewers.by_nearest_site();
-    std::erase_if(all.guests, [this](const auto& each) {
-      return each.first == context_.view.own_site() || each.second == 0;
-    });
+    all.viewers = control_.load().viewer_count();
+    all.capacity = places().capacity();
+    all.limit = places().limit();
+    all.limit_with_reserve = places().limit_with_reserve();
+    all.delay_ms = control_.load().delay_ms();
+    all.short_of = control_.load().short_of();
+    all.guests = control_.load().from_other_sites();
     all.has_stuck_loop = monitor_.has_stuck_loop();
     all.current = feed_->current();
     all.cut_off = feed_->cut_off();

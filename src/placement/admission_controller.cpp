@@ -4,7 +4,6 @@
 
 #include "model/tunables.h"
 #include "util/assert.h"
-#include "util/bytes.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -13,6 +12,7 @@ namespace {
 
 /// A viewer who is moved comes with its next request. One that does not had already gone.
 constexpr millis move_within_ms = 4 * segment_period_ms;
+constexpr millis measure_every_ms = 200;
 
 util::token_bucket optional_move_allowance(std::uint32_t capacity, millis now_ms) {
   const double per_second = std::max(1.0, capacity * 1000.0 / static_cast<double>(tune::dwell_ms()));
@@ -41,9 +41,11 @@ admission_controller::admission_controller(util::scheduler& clock, cluster::map_
     find_home_shards();
     show_capacity();
   });
-  measurer_.every(segment_period_ms, [this] {
+  measurer_.every(measure_every_ms, [this] {
     release_no_shows();
-    measure();
+    if (const std::optional<pressure> window = machine_.take_window()) {
+      measure(*window);
+    }
   });
 }
 
@@ -60,7 +62,7 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
   }
   session_claims session = viewer.session;
   if (viewer.joining) {
-    session.session = new_session();
+    session.session = new_session(viewer.loop);
   } else {
     movers_.push_back({session.session, clock_.now_ms() + move_within_ms});
   }
@@ -137,6 +139,9 @@ load admission_controller::own_places() const {
   const std::uint32_t most = limit();
   const std::uint32_t slots = under(most);
   const std::uint32_t bound = std::min(bounds_.bound(), most);
+  if (const std::optional<std::uint32_t> kept = machine_.most_kept()) {
+    return {.viewers = viewers, .bound = std::min(bound, *kept), .machines = 1, .room = {0, 0, 0, slots}};
+  }
   if (machine_.joins_must_wait()) {
     return {.viewers = viewers,
             .bound = bound,
@@ -178,13 +183,12 @@ void admission_controller::show_capacity() const {
 
 void admission_controller::release_no_shows() {
   for (; !movers_.empty() && movers_.front().by_ms <= clock_.now_ms(); movers_.pop_front()) {
-    machine_.release(movers_.front().session);
+    machine_.release(movers_.front().session, nullptr);
   }
 }
 
-void admission_controller::measure() {
+void admission_controller::measure(const pressure& window) {
   const std::uint32_t before = bounds_.bound();
-  const pressure window = machine_.take_window();
   bounds_.observe(window, machine_.viewer_count());
   bound_gauge().Set(bound());
   limit_gauge_.Set(limit());
@@ -197,10 +201,10 @@ void admission_controller::measure() {
   }
 }
 
-session_id admission_controller::new_session() {
+session_id admission_controller::new_session(std::optional<std::uint32_t> loop) {
   return {.shard = home_shards_[joins_++ % home_shards_.size()],
           .join_epoch = static_cast<std::uint32_t>(map_.map().epoch()),
-          .random = util::random_u64()};
+          .random = machine_.draw_random(loop)};
 }
 
 }  // namespace touchline::placement

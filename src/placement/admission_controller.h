@@ -21,9 +21,10 @@ struct admission_request {
   session_claims session;  // a joiner's has no id yet
   combination choice;
   bool joining = false;
-  bool connected = false;        // to this machine
-  std::uint64_t key = 0;         // orders the sites, and for a move the machines
-  std::optional<node_id> owner;  // of a joiner's combination: there its composite need not travel
+  bool connected = false;             // to this machine
+  std::optional<std::uint32_t> loop;  // that has the connection
+  std::uint64_t key = 0;              // orders the sites, and for a move the machines
+  std::optional<node_id> owner;       // of a joiner's combination: there its composite need not travel
   std::optional<site_id> avoids;
   bool avoids_impaired = false;  // set by the search, for each pass
 };
@@ -48,9 +49,8 @@ class admission_controller {
 
   /// Room is signed: the viewers that one machine has too many need the free places of others.
   [[nodiscard]] bool network_has_room() const;
-  /// Viewers who turn up beyond this are sent on. Its files allow twice its capacity.
   [[nodiscard]] std::uint64_t most_carried() const {
-    return std::min<std::uint64_t>(machine_.limit_with_slack(), 2ULL * bounds_.capacity());
+    return placement::most_carried(machine_.limit_with_slack(), bounds_.capacity());
   }
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
@@ -85,8 +85,8 @@ class admission_controller {
   void release_no_shows();
   void find_home_shards();
   void show_capacity() const;
-  void measure();
-  [[nodiscard]] session_id new_session();
+  void measure(const pressure& window);
+  [[nodiscard]] session_id new_session(std::optional<std::uint32_t> loop);
 
   util::scheduler& clock_;
   const cluster::map_view& map_;

@@ -75,7 +75,7 @@ std::vector<node_id> player_routes::of(std::uint64_t random) const {
 }
 
 failover_policy::failover_policy(util::scheduler& clock, cluster::peer_liveness& health,
-                                 const cluster::map_view& map, const load_table& loads)
+                                 const cluster::map_view& map, const load_hints& loads)
     : clock_(clock), health_(health), map_(map), loads_(loads), forgetter_(clock) {
   forgetter_.every(forget_period_ms, [this] {
     const auto is_old = [now_ms = clock_.now_ms()](const auto& entry) {

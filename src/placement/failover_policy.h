@@ -12,7 +12,8 @@
 
 #include "cluster/peer_liveness.h"
 #include "model/types.h"
-#include "placement/load_table.h"
+#include "placement/load_hints.h"
+#include "placement/placement_service.h"
 
 namespace touchline::placement {
 
@@ -63,7 +64,7 @@ class player_routes {
 class failover_policy {
  public:
   failover_policy(util::scheduler& clock, cluster::peer_liveness& health, const cluster::map_view& map,
-                  const load_table& loads);
+                  const load_hints& loads);
 
   /// For a viewer of a machine that is out of service: a working machine, the same one while it answers.
   /// The site that the viewer has left comes last, since only the viewer may be cut off from it.
@@ -104,7 +105,7 @@ class failover_policy {
   util::scheduler& clock_;
   cluster::peer_liveness& health_;
   const cluster::map_view& map_;
-  const load_table& loads_;
+  const load_hints& loads_;
   absl::flat_hash_map<std::pair<session_id, std::uint64_t>, redirects> recent_;
   absl::flat_hash_map<session_id, destination> sent_;
   util::timer forgetter_;

@@ -92,11 +92,9 @@ bool load_table::own_site_is_late() const {
   return late_less_on_time > 0;
 }
 
-bool load_table::site_may_have_room(site_id site, need wanted) const {
-  if (const hint* about = fresh_hint(site)) {
-    return about->known.room_for(wanted) > 0;
-  }
-  return !site_missing(site);
+std::optional<load> load_table::of_site(site_id site) const {
+  const hint* about = fresh_hint(site);
+  return about != nullptr ? std::optional(about->known) : std::nullopt;
 }
 
 bool load_table::site_is_late(site_id site) const {
@@ -131,8 +129,8 @@ bool load_table::most_links_seem_full() const {
   return full >= min_full_sites_for_panic && std::cmp_greater(2 * full, map_.map().sites_size());
 }
 
-bool load_table::site_missing(site_id site) const {
-  return within(broadcast_ms_, broadcast_life_ms) && fresh_hint(site) == nullptr;
+bool load_table::hears_origins() const {
+  return within(broadcast_ms_, broadcast_life_ms);
 }
 
 void load_table::reported_by(node_id peer, const load& message) {
@@ -175,10 +173,9 @@ void load_table::pass_on_network_room() {
 void load_table::pass_on_link_rates() {
   link_rates_.resize(map_.map().nodes_size());
   for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
-    const hint* about = fresh_hint(site);
-    const load of_site = about != nullptr ? about->known : load{};
+    const load whole = of_site(site).value_or(load{});
     for (const node_id machine : map_.machines_of(site)) {
-      if (const load known = site == map_.own_site() ? of_peer(machine) : of_site; known.machines > 0) {
+      if (const load known = site == map_.own_site() ? of_peer(machine) : whole; known.machines > 0) {
         link_rates_[machine] = static_cast<double>(known.link_mbit_s) / known.machines;
       }
     }

@@ -9,32 +9,30 @@
 #include <vector>
 
 #include "placement/admission_controller.h"
+#include "placement/load_hints.h"
 
 namespace touchline::placement {
 
-class load_table {
+class load_table final : public load_hints {
  public:
   /// Also starts telling others about this machine.
   load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
              admission_controller& admission);
 
-  /// Exact for this machine. Empty for a peer that is dead or out of service.
-  [[nodiscard]] load of_peer(node_id peer) const;
+  /// It is exact for this machine.
+  [[nodiscard]] load of_peer(node_id peer) const override;
+  [[nodiscard]] std::optional<load> of_site(site_id site) const override;
+  [[nodiscard]] bool hears_origins() const override;
   [[nodiscard]] load of_own_site() const;
   [[nodiscard]] load of_network() const;
   /// It has slots, but most of its machines are too late to fill theirs. The rest would be too, if they took
   /// every join.
   [[nodiscard]] bool own_site_is_late() const;
-  /// With no word of any site, as when the origins are down, it may.
-  [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
   /// Another site, which has slots.
   [[nodiscard]] bool site_is_late(site_id site) const;
   [[nodiscard]] bool site_is_impaired(site_id site) const;
   /// In any site, this one included.
   [[nodiscard]] bool may_have_room(need wanted) const;
-  [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }
-  /// The origins are heard from, and they have not heard from this site.
-  [[nodiscard]] bool site_missing(site_id site) const;
   /// It has been in service for long enough that viewers may go back to it.
   [[nodiscard]] bool site_is_steady(site_id site) const { return is_steady(sites_, site); }
   [[nodiscard]] bool peer_is_steady(node_id peer) const { return is_steady(site_peers_, peer); }
@@ -44,8 +42,7 @@ class load_table {
 
   /// From a peer, its own load; from any other machine, its site's.
   void reported_by(node_id peer, const load& message);
-  /// A viewer is being offered to that peer, or to that machine's site.
-  void expect_one(node_id peer);
+  void expect_one(node_id peer) override;
 
  private:
   struct hint {

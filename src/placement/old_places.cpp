@@ -61,9 +61,11 @@ void old_places::tell_left(const session_id& session) {
 void old_places::receive(const wire::parcel& parcel) {
   const bool thawed = has_just_thawed();
   for (const wire::session& each : parcel.released()) {
-    if (!machine_.release(read_session(each)) && thawed && kept_.size() < max_arrivals_remembered) {
-      kept_.push_back({read_session(each), clock_.now_ms()});
-    }
+    machine_.release(read_session(each), [this, thawed, session = read_session(each)](released outcome) {
+      if (outcome == released::kept && thawed && kept_.size() < max_arrivals_remembered) {
+        kept_.push_back({session, clock_.now_ms()});
+      }
+    });
   }
   for (const wire::session& each : parcel.left()) {
     machine_.vacate(read_session(each));
@@ -74,19 +76,23 @@ void old_places::announce_arrivals() {
   while (!arrivals_.empty() && clock_.now_ms() - arrivals_.front().at_ms >= settle_after_ms) {
     const arrival first = arrivals_.front();
     arrivals_.pop_front();
-    const std::uint32_t viewers_before = machine_.viewer_count();
-    machine_.release(first.session);
-    if (machine_.viewer_count() < viewers_before) {
-      continue;  // it has gone on, so its old slot may be its only one, and must not go to a joiner
-    }
-    std::vector<node_id> holders = route_of(map_, first.session, map_.self());
-    if (first.from && std::ranges::find(holders, *first.from) == holders.end()) {
-      holders.push_back(*first.from);
-    }
-    std::erase(holders, map_.self());
-    for (const node_id holder : holders) {
-      release_at(holder, first.session);
-    }
+    machine_.release(first.session, [this, first](released outcome) {
+      // If it has gone on, its old slot may be its only one, and must not go to a joiner.
+      if (outcome != released::freed) {
+        announce(first);
+      }
+    });
+  }
+}
+
+void old_places::announce(const arrival& settled) {
+  std::vector<node_id> holders = route_of(map_, settled.session, map_.self());
+  if (settled.from && std::ranges::find(holders, *settled.from) == holders.end()) {
+    holders.push_back(*settled.from);
+  }
+  std::erase(holders, map_.self());
+  for (const node_id holder : holders) {
+    release_at(holder, settled.session);
   }
 }
 
@@ -132,7 +138,7 @@ bool old_places::has_just_thawed() {
 
 void old_places::release_again() {
   for (; !kept_.empty() && clock_.now_ms() - kept_.front().at_ms >= settle_after_ms; kept_.pop_front()) {
-    machine_.release(kept_.front().session);
+    machine_.release(kept_.front().session, nullptr);
   }
 }
 

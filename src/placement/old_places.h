@@ -46,6 +46,7 @@ class old_places {
   };
 
   void announce_arrivals();
+  void announce(const arrival& settled);
   void release_at(node_id holder, const session_id& session);
   void release_at_returned_machines();
   /// Call it at each tick too, so that short stalls do not add up to a freeze.

@@ -11,6 +11,7 @@
 #include "cluster/peer_health.h"
 #include "model/types.h"
 #include "rpc/transport.h"
+#include "util/bytes.h"
 #include "util/scheduler.h"
 
 namespace touchline::placement {
@@ -36,6 +37,9 @@ struct pressure {
 /// Whether a machine can draw overlays into the picture. It finds out only while a match needs that.
 enum class painter_state : std::uint8_t { untried, sound, impaired };
 
+/// What a machine did about a viewer who has a place elsewhere.
+enum class released : std::uint8_t { had_none, freed, kept };
+
 /// The machine that viewers are placed on.
 class viewer_host {
  public:
@@ -57,6 +61,9 @@ class viewer_host {
   [[nodiscard]] virtual std::uint32_t firm_limit() const { return limit(); }
   /// As limit(), but it does not count viewers as fitting merely because they are here.
   [[nodiscard]] virtual std::uint32_t fitting() const { return limit(); }
+  /// While its site judges it slow: the viewers whom it is to keep. It then takes others only as a last
+  /// resort.
+  [[nodiscard]] virtual std::optional<std::uint32_t> most_kept() const { return std::nullopt; }
   /// As failover_reserve::freed().
   [[nodiscard]] virtual double freed_share() const { return 0; }
   /// Its link's stated rate, and those of all edges by node, as last heard. 0 is unknown.
@@ -83,8 +90,8 @@ class viewer_host {
   [[nodiscard]] virtual millis join_patience_ms() const = 0;
   /// A viewer who is sent here could connect in time for its next segment.
   [[nodiscard]] virtual bool accepts_promptly() const { return true; }
-  /// Since the last call.
-  virtual pressure take_window() = 0;
+  /// Once for each segment period that has ended.
+  virtual std::optional<pressure> take_window() = 0;
   /// The machine of this site that renders that combination, if it is known.
   [[nodiscard]] virtual std::optional<node_id> owner_of(match_id /*match*/, combination /*choice*/) const {
     return std::nullopt;
@@ -93,6 +100,8 @@ class viewer_host {
   /// until the visitor returns false.
   virtual void for_each_slot(const std::function<bool(const viewer_slot&)>& visit) const = 0;
 
+  /// The random part of a new session, which decides its viewer loop. The joiner may be connected to one.
+  virtual std::uint64_t draw_random(std::optional<std::uint32_t> /*loop*/) { return util::random_u64(); }
   /// Holds a place for a viewer who is about to come: from a join, or moved from another machine.
   virtual void reserve(const viewer_slot& viewer, bool just_joined) = 0;
   /// The viewer's next request between segments gets a redirect, and its place here is freed. So does the one
@@ -104,11 +113,16 @@ class viewer_host {
   /// fault.
   virtual void review_avoidance(const session_id& /*session*/) {}
   /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
-  /// made one within a segment's time. False if it keeps one.
-  virtual bool release(const session_id& session) = 0;
+  /// made one within a segment's time. `done` may be empty, and may run before this returns.
+  virtual void release(const session_id& session, std::function<void(released)> done) = 0;
   /// The viewer has left. Frees its place, and says whether it had one.
   virtual bool vacate(const session_id& session) = 0;
 };
+
+/// Viewers who turn up beyond this are sent on. A machine's files allow twice its capacity.
+constexpr std::uint64_t most_carried(std::uint32_t limit_with_slack, std::uint32_t capacity) {
+  return std::min<std::uint64_t>(limit_with_slack, 2ULL * capacity);
+}
 
 struct placed {
   session_claims session;
@@ -164,6 +178,8 @@ class placement_service {
   /// It is impaired, and no more machines are than are sound. If most called themselves unhealthy, a load
   /// balancer would have too few left to send joins to.
   [[nodiscard]] virtual bool should_be_avoided() const { return false; }
+  /// See viewer_host::most_kept().
+  [[nodiscard]] virtual bool judged_slow() const { return false; }
   /// It is under its bound, and on time.
   [[nodiscard]] virtual bool has_time_in_hand() const { return false; }
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;

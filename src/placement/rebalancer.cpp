@@ -79,6 +79,9 @@ void rebalancer::tick() {
   if (!may_move()) {
     return;
   }
+  if (const std::optional<std::uint32_t> kept = machine_.most_kept()) {
+    thin_out(*kept);
+  }
   has_displaced_ = has_displaced_ || (whole_second && machine_.viewer_count() > admission_.firm_limit());
   // Looking through every slot is work too, so a slow machine does it only once a second.
   if (has_displaced_ && (machine_.on_time() || whole_second)) {
@@ -118,6 +121,27 @@ void rebalancer::evacuate() {
        })) {
     if (!start(viewer, reason::impaired, {{need::on_time}})) {
       return;
+    }
+  }
+}
+
+/// The last to have come go first, and only to where they will be on time. A stock player comes back for each
+/// segment and is sent on by the hints, so no place is reserved for it.
+void rebalancer::thin_out(std::uint32_t kept) {
+  if (machine_.viewer_count() <= kept || !loads_.may_have_room(need::on_time)) {
+    return;
+  }
+  std::vector<viewer_slot> leaving = slots_where([](const viewer_slot&) { return true; });
+  std::ranges::sort(leaving, std::greater{}, &viewer_slot::since_ms);
+  leaving.resize(excess_of(leaving.size(), kept));
+  for (const viewer_slot& viewer : leaving) {
+    if (viewer.movable) {
+      if (!start(viewer, reason::late, {{need::on_time}})) {
+        return;
+      }
+    } else if (const auto to = failover_.overflow(viewer.session.session, avoided(viewer), need::on_time)) {
+      loads_.expect_one(*to);
+      move(viewer.session.session, *to, reason::late);
     }
   }
 }

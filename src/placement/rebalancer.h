@@ -1,9 +1,10 @@
-// Moves this machine's viewers elsewhere, for four reasons: it is being drained, displaced viewers have taken
-// it over its bound, it keeps running late, or a viewer's home has room again.
+// Moves this machine's viewers elsewhere, for five reasons: it is being drained, displaced viewers have taken
+// it over its bound, it keeps running late, its site judges it slow, or a viewer's home has room again.
 //
 // Invariants:
 // - A viewer who has a place is never moved to make room for another. Only the displaced are.
-// - Except in a drain, a viewer is moved only to a place that is already reserved for it.
+// - Except in a drain, a viewer who stays where it is sent is moved only to a place that is already reserved
+// for it.
 // - Viewers move by firm limits, so an estimate of the link moves nobody while video is on time.
 // - Except in a drain, nobody is moved in a panic, or beyond the search's budget.
 // - A viewer stays half a minute between optional moves, and drifts only towards home, so none bounces.
@@ -38,6 +39,7 @@ class rebalancer {
   void tick();
   void drain();
   void evacuate();
+  void thin_out(std::uint32_t kept);
   void relocate_displaced();
   void shed();
   void return_home();

@@ -314,10 +314,10 @@ TEST(room, a_balancers_weight_is_the_part_of_the_limit_that_is_free) {
   three_sites crowd;
   const edge::edge_context& parts = crowd.servers.edges[0].core.context();
   crowd.run_s(4);
-  EXPECT_EQ(edge::balancer_weight(parts), 100);
+  EXPECT_EQ(edge::balancer_weight(parts.placement), 100);
   crowd.join(fit / 2, 4000);
   crowd.run_s(8);
-  EXPECT_NEAR(edge::balancer_weight(parts), 50, 5);
+  EXPECT_NEAR(edge::balancer_weight(parts.placement), 50, 5);
 }
 
 }  // namespace

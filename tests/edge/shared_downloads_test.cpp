@@ -6,6 +6,10 @@
 namespace touchline::testing {
 namespace {
 
+void set_others_link_room(edge::load_controller& load, std::int64_t viewers, std::uint32_t on_full_links) {
+  load.set_terms({load.terms().share, load.terms().link_share, viewers, on_full_links});
+}
+
 /// With three sites, joins stop where the link is busy for 1,230 ms of a period.
 struct shared_downloads : ::testing::Test {
   shared_downloads() {
@@ -32,7 +36,8 @@ struct shared_downloads : ::testing::Test {
   simulated_network net{{.sites = 3, .machines = 1}};
   simulated_edge& machine = net.edges[0];
   const edge::edge_context& parts = machine.core.context();
-  edge::load_controller load{machine.host, machine.view, machine, parts.viewers, parts.renditions};
+  edge::load_controller load{machine.host,  machine.view,     machine,
+                             parts.viewers, parts.renditions, machine.core.load().terms()};
   std::array<simulated_socket, 4> sockets;
 };
 
@@ -72,7 +77,7 @@ TEST_F(shared_downloads, a_stated_link_fills_by_arithmetic_although_its_matches_
 
 TEST_F(shared_downloads, another_sites_full_link_paces_joins_here_and_hides_no_room) {
   load.end_period();
-  load.set_others_link_room(-200, 300);
+  set_others_link_room(load, -200, 300);
   std::uint64_t next = sockets.size();
   const auto add = [&](int viewers, bool joining) {
     for (; viewers > 0; --viewers) {
@@ -113,7 +118,7 @@ TEST_F(shared_downloads, an_edge_whose_link_goes_on_filling_spills_no_more_joins
 TEST_F(shared_downloads, those_that_were_never_quicker_count_only_while_another_edge_says_so) {
   play(3, 1000);
   EXPECT_FALSE(full());
-  load.set_others_link_room(-1, 4);
+  set_others_link_room(load, -1, 4);
   EXPECT_TRUE(full());
   EXPECT_EQ(load.link_room(), 0);
   play(2, 300);
@@ -127,13 +132,13 @@ TEST_F(shared_downloads, newcomers_quick_first_downloads_do_not_hide_them) {
     machine.send(each, 750'000, true, [](double /*at_ms*/) {});
   }
   play(1, 1000);
-  load.set_others_link_room(-1, 4);
+  set_others_link_room(load, -1, 4);
   EXPECT_TRUE(full());
 }
 
 TEST_F(shared_downloads, a_few_viewers_elsewhere_do_not_speak_for_many_here) {
   play(3, 1000);
-  load.set_others_link_room(-1, 1);
+  set_others_link_room(load, -1, 1);
   EXPECT_FALSE(full());
 }
 
@@ -146,7 +151,7 @@ TEST_F(shared_downloads, fast_viewers_here_show_that_the_full_link_is_another) {
     }
     play(1, 1000);
   }
-  load.set_others_link_room(-1, 4);
+  set_others_link_room(load, -1, 4);
   EXPECT_FALSE(full());
 }
 
@@ -176,7 +181,7 @@ TEST_F(shared_downloads, so_do_several_matches_that_have_slowed_only_a_little) {
   play(3, 280, 4);
   play(3, 400, 4);
   EXPECT_FALSE(full());
-  load.set_others_link_room(-1, 4);
+  set_others_link_room(load, -1, 4);
   EXPECT_TRUE(full());
 }
 

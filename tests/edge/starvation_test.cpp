@@ -384,7 +384,8 @@ struct free_writer final : edge::delivery_queue::writer {
 TEST_P(starvation, the_wait_of_a_lone_response_is_not_taken_for_the_cost_of_a_write) {
   simulated_edge& machine = net.edges[0];
   const edge::edge_context& parts = machine.core.context();
-  edge::load_controller load(machine.host, machine.view, machine, parts.viewers, parts.renditions);
+  edge::load_controller load(machine.host, machine.view, machine, parts.viewers, parts.renditions,
+                             machine.core.load().terms());
   free_writer writer;
   edge::delivery_queue queue(machine.host, machine, load, writer);
   for (int response = 0; response < 1000; ++response) {

@@ -221,7 +221,8 @@ struct few_viewers : ::testing::Test {
   simulated_network net{{.sites = 3, .machines = 1}};
   simulated_edge& machine = net.edges[0];
   const edge::edge_context& parts = machine.core.context();
-  edge::load_controller load{machine.host, machine.view, machine, parts.viewers, parts.renditions};
+  edge::load_controller load{machine.host,  machine.view,     machine,
+                             parts.viewers, parts.renditions, machine.core.load().terms()};
   std::array<simulated_socket, 4> sockets;
   std::vector<edge::viewer_slot*> slots;
 };
@@ -287,7 +288,8 @@ TEST(stated_link, those_who_wait_for_kick_off_reserve_hd_video_until_the_first_s
   simulated_edge& machine = net.edges[0];
   machine.costs.stated_mbit_s = 1000;
   const edge::edge_context& parts = machine.core.context();
-  edge::load_controller load{machine.host, machine.view, machine, parts.viewers, parts.renditions};
+  edge::load_controller load{machine.host,  machine.view,     machine,
+                             parts.viewers, parts.renditions, machine.core.load().terms()};
   constexpr match_id final = 7;
   load.match_changed(machine.feed.match(final));
   for (std::uint64_t viewer = 0; viewer < 1000 && parts.viewers.count() < load.limit(); ++viewer) {

@@ -193,8 +193,12 @@ struct listing_writer final : edge::delivery_queue::writer {
 struct write_order : ::testing::Test {
   simulated_network net{{}};
   simulated_edge& machine = net.edges[0];
-  edge::load_controller load{machine.host, machine.view, machine, machine.core.context().viewers,
-                             machine.core.context().renditions};
+  edge::load_controller load{machine.host,
+                             machine.view,
+                             machine,
+                             machine.core.context().viewers,
+                             machine.core.context().renditions,
+                             machine.core.load().terms()};
   listing_writer writer;
   edge::delivery_queue queue{machine.host, machine, load, writer};
 };

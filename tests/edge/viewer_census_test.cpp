@@ -28,7 +28,7 @@ struct viewer_census : ::testing::Test {
     simulated_edge& edge = net.edges[id];
     reports[id].set_viewers(edge.core.context().viewers.count());
     *reports[id].mutable_census() =
-        edge::take_census(edge.core.context().viewers, edge.feed, edge.host.now_ms());
+        edge::census_to_report(edge::take_census(edge.core.context().viewers, edge.feed, edge.host.now_ms()));
     reported_ms[id] = net.world.now_ms();
     edge.host.after(1000, [this, id] { keep_reporting(id); });
   }

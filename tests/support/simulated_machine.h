@@ -44,7 +44,7 @@ class simulated_machine final : public placement::viewer_host {
   void set_others_link_room(std::int64_t viewers, std::uint32_t /*on_full_links*/) override {
     others_link_room = viewers;
   }
-  placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
+  std::optional<placement::pressure> take_window() override { return std::exchange(last_burst_, {}); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {
     const std::vector<node_id>& site_peers = view.machines_of(view.own_site());
     return site_peers[choice.language % site_peers.size()];
@@ -73,12 +73,17 @@ class simulated_machine final : public placement::viewer_host {
       held->slot.displaced = false;
     }
   }
-  bool release(const session_id& session) override {
-    if (const place* held = find(session);
-        held != nullptr && clock_.now_ms() - held->requested_ms > segment_period_ms) {
+  void release(const session_id& session, std::function<void(placement::released)> done) override {
+    using enum placement::released;
+    const place* held = find(session);
+    placement::released outcome = held != nullptr ? kept : had_none;
+    if (held != nullptr && clock_.now_ms() - held->requested_ms > segment_period_ms) {
       places.erase(session);
+      outcome = freed;
     }
-    return !places.contains(session);
+    if (done) {
+      done(outcome);
+    }
   }
 
   bool vacate(const session_id& session) override { return places.erase(session) > 0; }
@@ -100,7 +105,7 @@ class simulated_machine final : public placement::viewer_host {
   /// Once every viewer at the live edge has been queued.
   void end_burst() {
     const millis spent_ms = std::max<millis>(0, static_cast<millis>(busy_until_ms_) - clock_.now_ms());
-    last_burst_ = {.combinations = 1, .write_ms = spent_ms, .late_ms = spent_ms};
+    last_burst_ = placement::pressure{.combinations = 1, .write_ms = spent_ms, .late_ms = spent_ms};
     std::erase_if(places, [this](const auto& entry) {
       return clock_.now_ms() - std::max(entry.second.requested_ms, entry.second.slot.since_ms) >= 30'000;
     });
@@ -124,7 +129,7 @@ class simulated_machine final : public placement::viewer_host {
  private:
   util::scheduler& clock_;
   double busy_until_ms_ = 0;
-  placement::pressure last_burst_;
+  std::optional<placement::pressure> last_burst_;
 };
 
 }  // namespace touchline::testing

@@ -119,8 +119,9 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
       avoids = left.site();
     }
     // One who can be moved is better served now, and then sent to a place that is reserved for it.
-    const bool stays = redirected || (!by_shared_url && request.http.parameter("wait") &&
-                                      edge_.viewers.count() < 2 * edge_.placement.limit());
+    const bool stays =
+        redirected || (!by_shared_url && request.http.parameter("wait") && !edge_.placement.judged_slow() &&
+                       edge_.viewers.count() < 2 * edge_.placement.limit());
     elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, is_stock, previous}, stays,
                                                   absl::HashOf(request.track, number, query.part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
@@ -162,8 +163,11 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   viewer->follow(request.match);
   edge_.sessions.note_fetch(viewer->lease);
   viewer->by_shared_url = by_shared_url;
-  viewer->place.movable =
+  const bool movable =
       !viewer->uses_playlist && !by_shared_url && (viewer->place.movable || request.http.parameter("wait"));
+  if (std::exchange(viewer->place.movable, movable) != movable) {
+    edge_.viewers.changed(*viewer);
+  }
   return viewer;
 }
 

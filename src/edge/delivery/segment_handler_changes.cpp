@@ -10,6 +10,7 @@ void segment_handler::on_session_changed(sessions::lease_id lease) {
     return;
   }
   viewer->place.choice = edge_.sessions.last_known(lease).choice;
+  edge_.viewers.changed(*viewer);
   const segment_request* request = held_.find(viewer->newest_request);
   const bool ended = edge_.sessions.ended(lease);
   if (request != nullptr &&

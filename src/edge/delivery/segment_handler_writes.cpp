@@ -195,6 +195,7 @@ bool segment_handler::divert(const delivery_queue::item& next) {
       edge_.viewers.count() > load_.limit_with_slack()) {
     viewer.place.displaced = true;
     viewer.came_from = edge_.view.self();
+    edge_.viewers.changed(viewer);
     edge_.placement.lost_place();
   }
   return request.now != step::await_lease && request.variant() == next.requested &&

@@ -3,18 +3,13 @@
 #include <algorithm>
 #include <vector>
 
-#include "packages/goal_audience.h"
-
 namespace touchline::edge {
 namespace {
 
 /// In each list of a report, or a mass reconnect would send every session's id to the origins each second.
 constexpr int max_names = 256;
 
-struct named_viewer {
-  std::uint64_t name = 0;
-  bool probably_here = false;  // decides, if there is no room for its name
-};
+using named_viewer = census_part::named_viewer;
 
 /// The lowest names are kept, so that two machines mostly name the same viewers. Returns how many of the
 /// rest to count.
@@ -59,40 +54,55 @@ void list_goals(match_id match, const packages::goal_audiences& counts, admin::v
 
 }  // namespace
 
-admin::viewer_census take_census(const viewer_table& viewers, const feed::follower& feed, millis now_ms) {
-  admin::viewer_census census;
-  std::uint32_t unnamed = 0;
-  std::vector<named_viewer> present;
-  std::vector<named_viewer> quiet;
-  absl::flat_hash_map<match_id, packages::goal_audiences> goals;
+census_part& census_part::operator+=(const census_part& other) {
+  arriving += other.arriving;
+  unnamed += other.unnamed;
+  present.insert(present.end(), other.present.begin(), other.present.end());
+  quiet.insert(quiet.end(), other.quiet.begin(), other.quiet.end());
+  for (const auto& [match, counts] : other.goals) {
+    for (const auto& [goal, viewers] : counts) {
+      goals[match][goal] += viewers;
+    }
+  }
+  return *this;
+}
+
+census_part take_census(const viewer_table& viewers, const feed::follower& feed, millis now_ms) {
+  census_part part;
   for (const viewer_slot& each : viewers.slots()) {
     if (!each.taken || !each.visit.counts(now_ms)) {
-      census.set_arriving(census.arriving() + (each.taken && !each.visit.is_quiet(now_ms) ? 1 : 0));
+      part.arriving += each.taken && !each.visit.is_quiet(now_ms) ? 1 : 0;
       continue;
     }
     const std::uint64_t name = each.place.session.session.random;
     const feed::match* match =
         each.turn.package != no_sponsor ? feed.find(each.place.session.match) : nullptr;
     if (match != nullptr && !(each.visit.is_quiet(now_ms) && has_missed_a_segment(each, feed, now_ms))) {
-      count_for_goals(each, *match, goals[each.place.session.match]);
+      count_for_goals(each, *match, part.goals[each.place.session.match]);
     }
     if (each.visit.is_quiet(now_ms)) {
-      quiet.push_back({name, !has_missed_a_segment(each, feed, now_ms)});
+      part.quiet.push_back({name, !has_missed_a_segment(each, feed, now_ms)});
     } else if (each.visit.may_be_shared(now_ms)) {
-      present.push_back({name, true});
+      part.present.push_back({name, true});
     } else {
-      ++unnamed;
+      ++part.unnamed;
     }
   }
   for (const viewer_table::handover& each : viewers.recent_handovers()) {
-    quiet.push_back({each.session.random, false});
+    part.quiet.push_back({each.session.random, false});
   }
-  census.set_overflowed(std::ssize(quiet) > max_names);
-  for (const auto& [match, counts] : goals) {
+  return part;
+}
+
+admin::viewer_census census_to_report(census_part whole) {
+  admin::viewer_census census;
+  census.set_arriving(whole.arriving);
+  census.set_overflowed(std::ssize(whole.quiet) > max_names);
+  for (const auto& [match, counts] : whole.goals) {
     list_goals(match, counts, census);
   }
-  unnamed += list(std::move(present), *census.mutable_present());
-  census.set_unnamed(unnamed + list(std::move(quiet), *census.mutable_quiet()));
+  whole.unnamed += list(std::move(whole.present), *census.mutable_present());
+  census.set_unnamed(whole.unnamed + list(std::move(whole.quiet), *census.mutable_quiet()));
   return census;
 }
 

@@ -54,12 +54,11 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;
   arriving_ += just_joined ? 1 : 0;
-  ++by_nearest_site_[session.nearest_site];
   joins_ += just_joined ? 1 : 0;
   ++by_match_[session.match];
-  ++by_shard_[session.session.shard];
   tally(taken, 1);
   viewers_.Set(count());
+  changed(taken);
   return taken;
 }
 
@@ -113,15 +112,12 @@ void viewer_table::release(viewer_slot& held) {
   tally(held, -1);
   stop_expecting(held);
   by_session_.erase(held.place.session.session);
-  --by_nearest_site_[held.place.session.nearest_site];
-  if (const shard_id shard = held.place.session.session.shard; --by_shard_[shard] == 0) {
-    by_shard_.erase(shard);
-  }
   if (const match_id match = held.place.session.match; --by_match_[match] == 0) {
     by_match_.erase(match);
   }
   set_rewound(held, false);
   viewers_.Set(count());
+  changed(held);
   recycle_if_done(held);
 }
 

@@ -103,6 +103,10 @@ class viewer_table {
   /// Until it has asked for one, a viewer reserves the dearest.
   void set_rendition(viewer_slot& held, track_id wanted);
   void set_can_use_cdn(viewer_slot& held, bool can);
+  /// Call it in the task that changes a slot's `place` or `moving_to`, so that placement hears of it.
+  void changed(const viewer_slot& held) const { on_change_(held.place.session.session); }
+  /// The handler also hears when a slot is taken or released.
+  void on_change(std::function<void(const session_id&)> handler) { on_change_ = std::move(handler); }
 
   [[nodiscard]] std::uint32_t count() const { return by_session_.size(); }
   /// Without those who seem to have left and said no goodbye. They keep a slot, but cost no write.
@@ -119,10 +123,6 @@ class viewer_table {
   /// Those who joined in the last second or two, and have not asked for a segment yet.
   [[nodiscard]] std::uint32_t arriving() const { return arriving_; }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
-  /// How many there are, by the site that got their join.
-  [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
-
-  [[nodiscard]] const std::map<shard_id, std::uint32_t>& by_shard() const { return by_shard_; }
   [[nodiscard]] const std::map<match_id, std::uint32_t>& by_match() const { return by_match_; }
   /// How many of those whose video comes from here want each rendition. None is 0.
   using demand_counts = std::map<std::pair<match_id, std::optional<track_id>>, std::uint32_t>;
@@ -152,9 +152,7 @@ class viewer_table {
   std::deque<handover> handovers_;
   absl::flat_hash_map<session_id, viewer_slot*> by_session_;
   std::vector<viewer_slot*> by_lease_;
-  std::map<site_id, std::uint32_t> by_nearest_site_;
-  std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
-  std::map<match_id, std::uint32_t> by_match_;  // likewise
+  std::map<match_id, std::uint32_t> by_match_;  // none is 0
   demand_counts demand_;
   std::uint64_t demand_version_ = 0;
   std::uint32_t with_cdn_ = 0;
@@ -165,6 +163,7 @@ class viewer_table {
   std::uint32_t video_elsewhere_ = 0;
   std::uint32_t arriving_ = 0;
   std::uint32_t rewound_ = 0;
+  std::function<void(const session_id&)> on_change_ = [](const session_id&) {};
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };

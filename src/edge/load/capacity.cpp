@@ -38,6 +38,10 @@ std::uint32_t with_half_the_slack(std::uint32_t viewers, double fill) {
   return whole_viewers(viewers * std::max((1 + fill) / (2 * fill), 1.0));
 }
 
+std::uint32_t until_over(double room) {
+  return room < 0 ? 0 : whole_viewers(room + 1);
+}
+
 std::uint32_t whole_viewers(double viewers) {
   return static_cast<std::uint32_t>(std::clamp<double>(viewers, 0, no_limit));
 }

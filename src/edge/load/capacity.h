@@ -39,6 +39,9 @@ double burst_bytes(double media_bits_per_s, millis segment_ms);
 /// last of them would find no edge that has a place.
 std::uint32_t with_half_the_slack(std::uint32_t viewers, double fill);
 
+/// How many more can come, one at a time, if none may once the `room` that is left is below 0.
+std::uint32_t until_over(double room);
+
 /// Rounds down, into the range from 0 to `no_limit`.
 std::uint32_t whole_viewers(double viewers);
 

@@ -72,7 +72,7 @@ void link_budget::review() {
     return;
   }
   handshakes_fill_ =
-      static_cast<double>(accepted_ - before) * handshake_bytes / (stated_mbit_s_ * 125 * review_ms);
+      static_cast<double>(accepted_ - before) * handshake_bytes / (stated_mbit_s_ * part() * 125 * review_ms);
   handshakes_ms_ += handshakes_fill_ * review_ms;
   const double viewers = viewers_.watching_here();
   const double speed = estimate_.bytes_per_ms();
@@ -91,8 +91,7 @@ void link_budget::review() {
   }
 }
 
-void link_budget::end_period(double share) {
-  share_ = share;
+void link_budget::end_period() {
   read_rates();
   const std::uint32_t throughout = std::min(served_, viewers_.watching_here());
   served_ = viewers_.watching_here();
@@ -113,11 +112,15 @@ void link_budget::end_period(double share) {
   unplanned_bytes_.add(unplanned * throughout, served_);
 }
 
+double link_budget::stated_bytes_per_ms() const {
+  return stated_mbit_s_ * part() * payload_share * 125;
+}
+
 double link_budget::stated_ms_per_viewer() const {
   const double seen_bytes = estimate_.bytes_per_viewer();
-  return stated_mbit_s_ > 0 ? (seen_bytes > 0 ? seen_bytes : reserved_.playing_bytes()) /
-                                  (stated_mbit_s_ * payload_share * 125)
-                            : 0;
+  return stated_mbit_s_ > 0
+             ? (seen_bytes > 0 ? seen_bytes : reserved_.playing_bytes()) / stated_bytes_per_ms()
+             : 0;
 }
 
 millis link_budget::time_to_carry_ms(std::size_t viewers) const {
@@ -126,8 +129,8 @@ millis link_budget::time_to_carry_ms(std::size_t viewers) const {
 }
 
 double link_budget::ms_per_byte() const {
-  const double speed = lower_rate(stated_mbit_s_ * payload_share * 125,
-                                  corrected() ? estimate_.bytes_per_ms() * tune::max_link_fill() : 0);
+  const double speed =
+      lower_rate(stated_bytes_per_ms(), corrected() ? estimate_.bytes_per_ms() * tune::max_link_fill() : 0);
   return speed > 0 ? 1 / speed : 0;
 }
 
@@ -158,11 +161,19 @@ std::uint32_t link_budget::reserved_limit(double mbit_s, double share) const {
   const double overhead = measured > 0 ? measured : usual_overhead_bytes;
   const double newcomer = reserved_.newcomer_bytes() + overhead;
   const double taken = reserved_.bytes() + (here * overhead);
-  const double left = reservable_bytes(mbit_s, share) - taken;
+  const double left = reservable_bytes(mbit_s * part(), share) - taken;
   // Room is counted in viewers like those who are here, but there is none unless any newcomer would fit.
   const double room =
       left >= 0 && left < newcomer ? 0 : left / (reserved_.bytes() > 0 ? taken / here : newcomer);
   return std::max(whole_viewers(here + room), 1U);
+}
+
+std::uint32_t link_budget::room_for_dearest() const {
+  const double overhead = unplanned_bytes_.each() > 0 ? unplanned_bytes_.each() : usual_overhead_bytes;
+  const double left = reservable_bytes(known_mbit_s_ * part(), share_) - reserved_.bytes() -
+                      (viewers_.count_here() * overhead);
+  return known_mbit_s_ > 0 && left > 0 ? whole_viewers(left / (reserved_.newcomer_bytes() + overhead))
+                                       : no_limit;
 }
 
 std::uint32_t link_budget::delivered_limit(double share) const {
@@ -216,21 +227,27 @@ std::int64_t link_budget::estimated_room() const {
                       : room;
 }
 
-bool link_budget::joins_must_wait() const {
-  // A link that goes on filling after joins have stopped is being filled by those that this machine spills.
-  constexpr double well_over = 1.25;
+std::uint32_t link_budget::joins_allowed() const {
+  const double each_ms = std::max(stated_ms_per_viewer(), corrected() ? estimate_.ms_per_viewer() : 0);
+  const auto carried_in = [each_ms](double span_ms) { return each_ms > 0 ? span_ms / each_ms : no_limit; };
   if (!corrected()) {
     // A newcomer takes the newest segment as well as the next, so one period fills half of the share at most.
-    const std::uint32_t newcomers = viewers_.watching_here() - std::min(served_, viewers_.watching_here());
+    const double watching = viewers_.watching_here();
+    const double newcomers = std::max(watching - served_, 0.0);
     // Those first segments must also fit beside the burst and the handshakes of all who call, refused or not.
-    const std::uint64_t joined = viewers_.joins() - joins_;
-    const auto needed_ms = static_cast<double>(time_to_carry_ms(viewers_.watching_here() + joined));
-    return static_cast<double>(2 * time_to_carry_ms(newcomers)) > share_ * segment_period_ms ||
-           (joined > 0 && needed_ms > (tune::max_link_fill() - handshakes_fill_) * segment_period_ms);
+    const auto joined = static_cast<double>(viewers_.joins() - joins_);
+    const double left =
+        carried_in((tune::max_link_fill() - handshakes_fill_) * segment_period_ms) - watching - joined;
+    return std::min(until_over(carried_in(share_ * segment_period_ms / 2) - newcomers),
+                    std::max(until_over(left / 2), joined > 0 ? 0U : 1U));
   }
-  return fill(estimate_.shared_download_ms()) > well_over ||
-         time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
-         (estimate_.bytes_per_ms() == 0 && viewers_.arriving() > link_.window().newcomers_allowed());
+  // A link that goes on filling after joins have stopped is being filled by those that this machine spills.
+  constexpr double well_over = 1.25;
+  if (fill(estimate_.shared_download_ms()) > well_over) {
+    return 0;
+  }
+  const double unmeasured = estimate_.bytes_per_ms() == 0 ? link_.window().newcomers_allowed() : no_limit;
+  return until_over(std::min(carried_in(on_time_ms), unmeasured) - viewers_.arriving());
 }
 
 }  // namespace touchline::edge

@@ -29,7 +29,14 @@ class link_budget {
   /// A viewer has been sent the last of a segment's video.
   void segment_sent(millis duration_ms);
   void sent_ahead(double segments, millis duration_ms) { estimate_.sent_ahead(segments, duration_ms); }
-  void end_period(double share);
+  void end_period();
+  void set_share(double share) { share_ = share; }
+  void set_others_viewers(std::uint32_t viewers) { others_viewers_ = viewers; }
+  /// This loop's part of the machine's viewers, and so of its link.
+  [[nodiscard]] double part() const {
+    const double own = std::max(viewers_.count(), 1U);
+    return own / (own + others_viewers_);
+  }
 
   [[nodiscard]] double stated_mbit_s() const { return stated_mbit_s_; }
   /// Of viewers whose video comes from here.
@@ -53,8 +60,10 @@ class link_budget {
   [[nodiscard]] double ms_per_byte() const;
   /// How long a burst takes to arrive, if downloads show that the link has no room left. Else 0.
   [[nodiscard]] millis full_download_ms() const;
-  /// More have just joined than the link can start at once, or than the correction can follow.
-  [[nodiscard]] bool joins_must_wait() const;
+  /// How many more may join before the link cannot start them at once, or the correction cannot follow.
+  [[nodiscard]] std::uint32_t joins_allowed() const;
+  /// limit() counts its room in viewers like those who are here. This is in those who reserve the most.
+  [[nodiscard]] std::uint32_t room_for_dearest() const;
 
   /// Under the correction, machines may be behind one bottleneck that nobody has stated. This is how many
   /// more viewers this one's part of it has room for, or how many too many it has. Else it is 0.
@@ -67,6 +76,8 @@ class link_budget {
 
  private:
   [[nodiscard]] bool corrected() const { return stated_mbit_s_ == 0 || clock_.now_ms() < doubted_until_ms_; }
+  /// Of this loop's part of the stated rate. 0 if none is stated.
+  [[nodiscard]] double stated_bytes_per_ms() const;
   void read_rates();
   void review();
   [[nodiscard]] std::uint32_t reserved_limit(double mbit_s, double share) const;
@@ -88,6 +99,7 @@ class link_budget {
   std::uint64_t accepted_ = 0;  // connections, at the last review
   double handshakes_ms_ = 0;    // of the link's time; it fades as the measured speed does
   double handshakes_fill_ = 0;  // of the stated rate, since the review before
+  std::uint32_t others_viewers_ = 0;
   std::int64_t others_room_ = 0;
   std::uint32_t others_on_full_links_ = 0;
 
@@ -101,9 +113,10 @@ class link_budget {
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
   recent_cost unplanned_bytes_;
 
-  prometheus::Gauge& speed_gauge_ = util::gauge("touchline_link_bits_per_second",
-                                                "The link's stated rate or, if that is unknown or doubted, "
-                                                "its speed when responses last waited for it.");
+  prometheus::Gauge& speed_gauge_ =
+      util::highest_gauge("touchline_link_bits_per_second",
+                          "The link's stated rate or, if that is unknown or doubted, "
+                          "its speed when responses last waited for it.");
 };
 
 }  // namespace touchline::edge

@@ -38,16 +38,42 @@ double stock_share_of(const viewer_table& viewers) {
 }  // namespace
 
 load_controller::load_controller(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
-                                 const viewer_table& viewers, rendition_cap& renditions)
+                                 const viewer_table& viewers, rendition_cap& renditions,
+                                 const machine_terms& terms)
     : clock_(clock),
-      view_(view),
       link_(link),
       viewers_(viewers),
       busy_(clock, segment_period_ms),
-      reserve_(view),
-      share_(reserve_.share(view.self(), 0)),
+      terms_(terms),
       processor_(link, viewers),
-      network_(clock, view, link, viewers, renditions, share_) {}
+      network_(clock, view, link, viewers, renditions, terms.link_share) {}
+
+void load_controller::set_terms(const machine_terms& terms) {
+  terms_ = terms;
+  network_.set_share(terms.link_share);
+  network_.set_others_room(terms.others_link_room, terms.on_full_links);
+}
+
+loop_load load_controller::figures() const {
+  return {.viewers = viewers_.count(),
+          .limit = limit(),
+          .fitting = fitting(),
+          .firm_limit = firm_limit(),
+          .limit_with_reserve = limit_with_reserve(),
+          .firm_limit_with_slack = firm_limit_with_slack(),
+          .newcomers_allowed =
+              std::min(joins_allowed(), admits_without_video_ ? no_limit : network_.room_for_dearest()),
+          .link_room = link_room(),
+          .stated_mbit_s = stated_mbit_s(),
+          .stock_share = stock_share_,
+          .delay_ms = delay_ms(),
+          .join_patience_ms = join_patience_ms(),
+          .state = state(),
+          .short_of = short_of(),
+          .loses_overlays = loses_overlays(),
+          .joins_must_wait = joins_must_wait(),
+          .accepts_promptly = accepts_promptly()};
+}
 
 void load_controller::match_changed(const feed::match& match) {
   network_.match_changed(match);
@@ -93,12 +119,10 @@ void load_controller::segment_sent(millis duration_ms, std::optional<millis> wai
 placement::pressure load_controller::end_period(double compositing_ms) {
   measured_ms_ = waits_.end_period();
   compositing_ms_ = std::lround(compositing_ms);
-  reserve_.update();
-  const double stock_share = stock_share_of(viewers_);
+  stock_share_ = stock_share_of(viewers_);
   sound_share_ = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
-  handshakes_each_ = handshakes_if_displaced(stock_share, sound_share_);
-  share_ = reserve_.share(view_.self(), stock_share);
-  network_.end_period(share_ * reserve_.for_sizes(link_rates_));
+  handshakes_each_ = handshakes_if_displaced(stock_share_, sound_share_);
+  network_.end_period();
   absl::erase_if(backlogs_, [this](const auto& each) { return each.second.due_ms <= clock_.now_ms(); });
   processor_.end_period(compositing_ms);
   if (saturated()) {
@@ -116,7 +140,7 @@ bool load_controller::loses_overlays() const {
 }
 
 std::uint32_t load_controller::processor_fits() const {
-  return std::min(processor_.limit(share_, handshakes_each_),
+  return std::min(processor_.limit(terms_.share, handshakes_each_),
                   keeps_time_for_reconnecting_ ? processor_.reconnecting_limit(sound_share_) : no_limit);
 }
 
@@ -173,12 +197,6 @@ std::uint32_t load_controller::firm_limit_with_slack() const {
                   sessions_for(network_.firm_limit_with_reserve()));
 }
 
-std::uint32_t load_controller::limit_beside(std::uint32_t guests) const {
-  const std::uint32_t own = fitting();
-  const auto freed = static_cast<std::uint32_t>(own * reserve_.freed());
-  return std::min(own - freed + (loses_overlays() ? 0 : guests), limit_with_reserve());
-}
-
 bool load_controller::more_than_fit() const {
   return processor_.viewers_ms() > segment_period_ms ||
          viewers_.live_here() * network_.stated_ms_per_viewer() > segment_period_ms;
@@ -192,12 +210,14 @@ bool load_controller::accepts_promptly() const {
   return link_.accept_wait_ms() <= join_patience_ms();
 }
 
-bool load_controller::joins_must_wait() const {
+std::uint32_t load_controller::joins_allowed() const {
   // Some who join do not begin to watch at once. If the loop has time, it is not they who wait.
   constexpr double mostly = 0.75;
-  return (time_to_write_ms(viewers_.arriving()) > arrivals_ms &&
-          busy_.share(tune::join_wait_ms() / 2) > mostly) ||
-         (!admits_without_video_ && network_.joins_must_wait());
+  const std::uint32_t by_loop =
+      busy_.share(tune::join_wait_ms() / 2) > mostly
+          ? until_over(processor_.responses_in(arrivals_ms + 1) - static_cast<double>(viewers_.arriving()))
+          : no_limit;
+  return std::min(by_loop, admits_without_video_ ? no_limit : network_.joins_allowed());
 }
 
 load_state load_controller::state() const {
@@ -325,7 +345,7 @@ void load_controller::report() {
       static_cast<double>(std::max(writing_ms, time_to_carry_ms(viewers_.watching_here()))) / 1000);
   busy_gauge_.Set(busy_.share(segment_period_ms));
   overloaded_gauge_.Set(plain_helps() ? 1 : 0);
-  share_gauge_.Set(share_);
+  share_gauge_.Set(terms_.share);
   viewer_cost_gauge_.Set(processor_.viewer_ms() / 1000);
   handshake_cost_gauge_.Set(processor_.handshake_ms() / 1000);
   if (std::exchange(reported_, now) == now) {

@@ -13,10 +13,10 @@
 
 #include "edge/load/delay_meter.h"
 #include "edge/load/link_budget.h"
+#include "edge/load/loop_load.h"
 #include "edge/load/processor_budget.h"
 #include "model/load_state.h"
 #include "model/tunables.h"
-#include "placement/failover_reserve.h"
 #include "util/utilisation_meter.h"
 
 namespace touchline::edge {
@@ -24,19 +24,21 @@ namespace touchline::edge {
 class load_controller {
  public:
   load_controller(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
-                  const viewer_table& viewers, rendition_cap& renditions);
+                  const viewer_table& viewers, rendition_cap& renditions, const machine_terms& terms);
 
   /// Viewers whose video does not fit the link can get it elsewhere, so it limits only those who cannot.
   void admit_without_video(bool allowed) { admits_without_video_ = allowed; }
   /// Unless the operator has set a capacity, it admits no more than could all reconnect at once.
   void keep_time_for_reconnecting(bool keep) { keeps_time_for_reconnecting_ = keep; }
   void match_changed(const feed::match& match);
-  /// As link_budget::set_others_room().
-  void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) {
-    network_.set_others_room(viewers, on_full_links);
-  }
-  /// The stated rates of all edges' links, by node. 0 is unknown.
-  void set_link_rates(std::vector<double> mbit_s) { link_rates_ = std::move(mbit_s); }
+  void set_terms(const machine_terms& terms);
+  [[nodiscard]] const machine_terms& terms() const { return terms_; }
+  /// The machine's other loops have that many.
+  void set_others_viewers(std::uint32_t viewers) { network_.set_others_viewers(viewers); }
+  /// As link_budget::part().
+  [[nodiscard]] double part() const { return network_.part(); }
+  /// For its report.
+  [[nodiscard]] loop_load figures() const;
   [[nodiscard]] double stated_mbit_s() const { return network_.stated_mbit_s(); }
 
   void burst_began();
@@ -68,10 +70,6 @@ class load_controller {
   /// link, unless video is seen to be late.
   [[nodiscard]] std::uint32_t firm_limit() const;
   [[nodiscard]] std::uint32_t firm_limit_with_slack() const;
-  /// Where joins stop if that many of its viewers are in the room for lost sites.
-  [[nodiscard]] std::uint32_t limit_beside(std::uint32_t guests) const;
-  /// As failover_reserve::freed().
-  [[nodiscard]] double freed_share() const { return reserve_.freed(); }
   /// The link carries the video of all who have a place here, reservations included.
   [[nodiscard]] bool video_fits() const { return viewers_.count_here() <= network_.limit(); }
   /// The same with half of the room for lost sites. All of it would fill the link so far that others'
@@ -91,7 +89,7 @@ class load_controller {
   /// A new connection waits for no more than the burst ahead of it.
   [[nodiscard]] bool accepts_promptly() const;
   /// More who joined would give up before they were served: too many have just joined.
-  [[nodiscard]] bool joins_must_wait() const;
+  [[nodiscard]] bool joins_must_wait() const { return joins_allowed() == 0; }
   /// How long a join may wait for its turn. A burst goes first.
   [[nodiscard]] millis join_patience_ms() const;
 
@@ -151,21 +149,20 @@ class load_controller {
   /// Or all but, by what bursts and downloads have taken, and not by any prediction.
   [[nodiscard]] bool seen_late() const;
   [[nodiscard]] bool more_than_fit() const;
+  /// Until they must wait.
+  [[nodiscard]] std::uint32_t joins_allowed() const;
   void limit_backlog();
   void report();
 
   util::scheduler& clock_;
-  const cluster::map_view& view_;
   viewer_link& link_;
   const viewer_table& viewers_;
   util::utilisation_meter busy_;
-  placement::failover_reserve reserve_;
-  double share_;  // of this edge, that joins may fill
+  machine_terms terms_;
   processor_budget processor_;
   link_budget network_;
   bool admits_without_video_ = false;
   bool keeps_time_for_reconnecting_ = false;
-  std::vector<double> link_rates_;
 
   // Of the period under way.
   millis write_ms_ = 0;
@@ -175,6 +172,7 @@ class load_controller {
   millis measured_ms_ = 0;
   millis compositing_ms_ = 0;
   double handshakes_each_ = 0;  // that its viewers would need if they were displaced
+  double stock_share_ = 0;
   double sound_share_ = 0;
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
@@ -190,26 +188,26 @@ class load_controller {
   };
   absl::flat_hash_map<match_id, backlog> backlogs_;
 
-  prometheus::Gauge& state_gauge_ = util::gauge("touchline_load_state", "0 on time, 1 slow, 2 full.");
+  prometheus::Gauge& state_gauge_ = util::highest_gauge("touchline_load_state", "0 on time, 1 slow, 2 full.");
   prometheus::Gauge& shortage_gauge_ =
-      util::gauge("touchline_load_shortage",
-                  "The largest part of the delay: 0 none, 1 compositing, 2 processor, 3 network.");
+      util::highest_gauge("touchline_load_shortage",
+                          "The largest part of the delay: 0 none, 1 compositing, 2 processor, 3 network.");
   prometheus::Gauge& delay_gauge_ =
-      util::gauge("touchline_delay_seconds",
-                  "From a base's arrival until the slowest 1% of this machine's viewers have it.");
-  prometheus::Gauge& bytes_delay_gauge_ = util::gauge(
+      util::highest_gauge("touchline_delay_seconds",
+                          "From a base's arrival until the slowest 1% of this machine's viewers have it.");
+  prometheus::Gauge& bytes_delay_gauge_ = util::highest_gauge(
       "touchline_bytes_delay_seconds", "The part of the delay that the size of the segments explains.");
-  prometheus::Gauge& busy_gauge_ =
-      util::gauge("touchline_loop_busy_ratio", "The share of the last 2 s in which the event loop had work.");
+  prometheus::Gauge& busy_gauge_ = util::highest_gauge(
+      "touchline_loop_busy_ratio", "The share of the last 2 s in which the event loop had work.");
   prometheus::Gauge& overloaded_gauge_ =
-      util::gauge("touchline_overloaded", "1 while writing takes so long that plain is sent sooner.");
-  prometheus::Gauge& share_gauge_ =
-      util::gauge("touchline_load_share_ratio",
-                  "The share of this edge that joins may fill. The rest is kept for lost sites' viewers.");
+      util::highest_gauge("touchline_overloaded", "1 while writing takes so long that plain is sent sooner.");
+  prometheus::Gauge& share_gauge_ = util::highest_gauge(
+      "touchline_load_share_ratio",
+      "The share of this edge that joins may fill. The rest is kept for lost sites' viewers.");
   prometheus::Gauge& viewer_cost_gauge_ =
-      util::gauge("touchline_viewer_cost_seconds", "What one viewer takes of the event loop in 2 s.");
-  prometheus::Gauge& handshake_cost_gauge_ =
-      util::gauge("touchline_handshake_cost_seconds", "What one new connection takes of the event loop.");
+      util::highest_gauge("touchline_viewer_cost_seconds", "What one viewer takes of the event loop in 2 s.");
+  prometheus::Gauge& handshake_cost_gauge_ = util::highest_gauge(
+      "touchline_handshake_cost_seconds", "What one new connection takes of the event loop.");
 };
 
 }  // namespace touchline::edge

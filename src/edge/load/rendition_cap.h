@@ -62,7 +62,7 @@ class rendition_cap {
   int windows_with_room_ = 0;
   bool just_raised_ = false;  // too lately to know that it fits
   int backoff_ = 1;           // times the wait before a rung comes back
-  prometheus::Gauge& withdrawn_gauge_ = util::gauge(
+  prometheus::Gauge& withdrawn_gauge_ = util::highest_gauge(
       "touchline_renditions_withdrawn", "Top rungs that lower ones stand in for, since the link is full.");
 };
 

@@ -4,11 +4,13 @@ namespace touchline::edge {
 
 admin::edge_figures add_up(std::span<const loop_figures> loops) {
   admin::edge_figures all;
+  census_part census;
   for (const loop_figures& each : loops) {
     all.segments_sent += each.segments_sent;
     all.plain_sent += each.plain_sent;
     all.joins += each.joins;
     all.joins_refused += each.joins_refused;
+    census += each.census;
     all.lingering += each.lingering;
     all.holds_deliveries |= each.holds_deliveries;
     std::ranges::transform(all.waits.buckets, each.waits.buckets, all.waits.buckets.begin(), std::plus());
@@ -17,7 +19,7 @@ admin::edge_figures add_up(std::span<const loop_figures> loops) {
       all.matches[match].set_viewers(all.matches[match].viewers() + viewers);
     }
   }
-  all.census = loops.front().census;
+  all.census = census_to_report(std::move(census));
   for (auto& [match, sum] : all.matches) {
     for (const loop_figures& each : loops) {
       if (const auto part = each.served.find(match); part != each.served.end()) {

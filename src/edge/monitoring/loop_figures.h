@@ -5,6 +5,7 @@
 
 #include "admin/status.h"
 #include "admin/wait_histogram.h"
+#include "edge/delivery/viewer_census.h"
 #include "model/types.h"
 
 namespace touchline::edge {
@@ -18,7 +19,7 @@ struct loop_figures {
   std::uint32_t lingering = 0;
   bool holds_deliveries = false;
   admin::wait_histogram waits;
-  admin::viewer_census census;
+  census_part census;
   std::vector<admin::shared_session> shared;
   /// The matches that have places on this loop, and how many are watching each.
   std::map<match_id, std::uint32_t> watched;

@@ -27,7 +27,9 @@ void mark_stock_player(const edge_context& edge, const session_request& request)
   // A player that remembers redirects says so.
   if (viewer != nullptr && !request.http.parameter("movable")) {
     viewer->uses_playlist = true;
-    viewer->place.movable = false;
+    if (std::exchange(viewer->place.movable, false)) {
+      edge.viewers.changed(*viewer);
+    }
     viewer->heard_ms = edge.clock.now_ms();
     // It holds no request for a late segment, but reloads its playlist.
     if (is_stalled(request.match, viewer->heard_ms)) {
