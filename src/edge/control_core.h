@@ -56,7 +56,7 @@ class control_core {
                                health_.peers(), context_.feed, context_.compositor, context_.run,
                                context_.threads, context_.placement.cores}};
   machine_load load_{{context_.clock, context_.inbox, context_.peers, context_.view, context_.gossip,
-                      health_.peers(), context_.outage, context_.placement, context_.loops,
+                      health_.peers(), context_.outage, context_.placement, context_.loops, context_.threads,
                       context_.takes_viewers, context_.painter, &cache_}};
 };
 

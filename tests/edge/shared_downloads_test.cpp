@@ -7,7 +7,7 @@ namespace touchline::testing {
 namespace {
 
 void set_others_link_room(edge::load_controller& load, std::int64_t viewers, std::uint32_t on_full_links) {
-  load.set_terms({load.terms().share, load.terms().link_share, viewers, on_full_links});
+  load.set_terms({load.terms().given, viewers, on_full_links});
 }
 
 /// With three sites, joins stop where the link is busy for 1,230 ms of a period.

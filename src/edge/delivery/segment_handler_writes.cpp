@@ -192,7 +192,7 @@ bool segment_handler::divert(const delivery_queue::item& next) {
   // no time to look for that.
   viewer_slot& viewer = *request.viewer;
   if (request.left_behind && viewer.place.movable && !viewer.place.displaced && !load_.short_of_processor() &&
-      edge_.viewers.count() > load_.limit_with_slack()) {
+      edge_.viewers.count() > load_.limits().firm_with_slack) {
     viewer.place.displaced = true;
     viewer.came_from = edge_.view.self();
     edge_.viewers.changed(viewer);

@@ -10,8 +10,6 @@
 namespace touchline::edge {
 namespace {
 
-/// What remains of a link's rate after the headers of Ethernet, IP, TCP and TLS.
-constexpr double payload_share = 0.95;
 /// A burst that takes this many times what the stated rate allows shows that the rate is wrong. Other nodes'
 /// traffic and the send window's caution add a seventh or so.
 constexpr double unexplained = 1.35;
@@ -52,11 +50,8 @@ void link_budget::read_rates() {
         return !cluster::is_absent(view_.node(peer));
       }));
   stated_mbit_s_ = lower_rate(rates.own_mbit_s, rates.site_mbit_s / std::max(sharing, 1.0));
-  known_mbit_s_ = firm_mbit_s_ =
-      rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
-  if (stated_mbit_s_ == 0) {
-    known_mbit_s_ = lower_rate(known_mbit_s_, link_.window().seen_mbit_s() / payload_share);
-  }
+  firm_mbit_s_ = rates.own_mbit_s > 0 ? stated_mbit_s_ : lower_rate(stated_mbit_s_, rates.card_mbit_s);
+  paired_mbit_s_ = stated_mbit_s_ == 0 ? link_.window().seen_mbit_s() / payload_share : 0;
   link_.window().set_link_rate(stated_mbit_s_ * payload_share);
 }
 
@@ -138,42 +133,23 @@ millis link_budget::time_for_segments_ms(std::size_t viewers) const {
   return std::lround(static_cast<double>(time_to_carry_ms(viewers)) * estimate_.segment_share());
 }
 
-std::uint32_t link_budget::limit() const {
-  return std::min(reserved_limit(known_mbit_s_, share_), corrected() ? corrected_limit() : no_limit);
-}
-
-std::uint32_t link_budget::limit_with_reserve() const {
-  // The slack goes on the error of an estimate.
-  return corrected() ? std::min(reserved_limit(known_mbit_s_, 1), delivered_limit(1))
-                     : firm_limit_with_reserve();
-}
-
-std::uint32_t link_budget::firm_limit_with_reserve() const {
-  return with_half_the_slack(reserved_limit(firm_mbit_s_, 1), tune::max_link_fill());
-}
-
-std::uint32_t link_budget::reserved_limit(double mbit_s, double share) const {
-  const double here = viewers_.count_here();
+void link_budget::describe(audience& has) const {
   const double measured = unplanned_bytes_.each();
-  if (mbit_s == 0 || reserved_.newcomer_bytes() + measured == 0) {
-    return no_limit;
-  }
   const double overhead = measured > 0 ? measured : usual_overhead_bytes;
-  const double newcomer = reserved_.newcomer_bytes() + overhead;
-  const double taken = reserved_.bytes() + (here * overhead);
-  const double left = reservable_bytes(mbit_s * part(), share) - taken;
-  // Room is counted in viewers like those who are here, but there is none unless any newcomer would fit.
-  const double room =
-      left >= 0 && left < newcomer ? 0 : left / (reserved_.bytes() > 0 ? taken / here : newcomer);
-  return std::max(whole_viewers(here + room), 1U);
-}
-
-std::uint32_t link_budget::room_for_dearest() const {
-  const double overhead = unplanned_bytes_.each() > 0 ? unplanned_bytes_.each() : usual_overhead_bytes;
-  const double left = reservable_bytes(known_mbit_s_ * part(), share_) - reserved_.bytes() -
-                      (viewers_.count_here() * overhead);
-  return known_mbit_s_ > 0 && left > 0 ? whole_viewers(left / (reserved_.newcomer_bytes() + overhead))
-                                       : no_limit;
+  has.here = viewers_.count_here();
+  if (reserved_.newcomer_bytes() + measured > 0) {
+    has.dearest_bytes = reserved_.newcomer_bytes() + overhead;
+    has.bytes = has.here * (reserved_.bytes() > 0 ? overhead : has.dearest_bytes) + reserved_.bytes();
+  }
+  if (corrected()) {
+    const double each_bytes = has.here > 0 ? has.bytes / has.here : has.dearest_bytes;
+    const auto by_pairs = [&](double share) {
+      const double bytes = paired_mbit_s_ * part() * 125 * segment_period_ms * tune::max_link_fill() * share;
+      return bytes > 0 && each_bytes > 0 ? std::max(whole_viewers(bytes / each_bytes), 1U) : no_limit;
+    };
+    has.seen_for_joins = std::min(corrected_limit(), by_pairs(share_));
+    has.seen_in_all = std::min(delivered_limit(1), by_pairs(1));
+  }
 }
 
 std::uint32_t link_budget::delivered_limit(double share) const {

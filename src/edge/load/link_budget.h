@@ -1,4 +1,4 @@
-// How many viewers' video the link can carry.
+// What the link carries, and what viewers take of it.
 //
 // Where its rate is known, that is arithmetic. Viewers take what they reserve (reservations.h), and what they
 // have lately been sent beyond that, such as playlists. Responses leave at a stated rate, so the queue for a
@@ -11,6 +11,7 @@
 
 #include "cluster/map_view.h"
 #include "edge/delivery/viewer_table.h"
+#include "edge/load/limits.h"
 #include "edge/load/link_estimate.h"
 #include "edge/load/recent_cost.h"
 #include "edge/load/rendition_cap.h"
@@ -39,13 +40,10 @@ class link_budget {
   }
 
   [[nodiscard]] double stated_mbit_s() const { return stated_mbit_s_; }
-  /// Of viewers whose video comes from here.
-  [[nodiscard]] std::uint32_t limit() const;
-  /// The same for the whole link.
-  [[nodiscard]] std::uint32_t limit_with_reserve() const;
-  /// These two go by the stated rate, or the card's, whatever has been seen delivered.
-  [[nodiscard]] std::uint32_t firm_limit() const { return reserved_limit(firm_mbit_s_, share_); }
-  [[nodiscard]] std::uint32_t firm_limit_with_reserve() const;
+  /// That, or the network card's.
+  [[nodiscard]] double firm_mbit_s() const { return firm_mbit_s_; }
+  /// Fills in what the viewers reserve, and what the correction has seen.
+  void describe(audience& has) const;
   /// By the stated rate alone.
   [[nodiscard]] double stated_ms_per_viewer() const;
   /// The part of the audience that a CDN cannot take, since it carries no parts and no old video, and since
@@ -62,8 +60,6 @@ class link_budget {
   [[nodiscard]] millis full_download_ms() const;
   /// How many more may join before the link cannot start them at once, or the correction cannot follow.
   [[nodiscard]] std::uint32_t joins_allowed() const;
-  /// limit() counts its room in viewers like those who are here. This is in those who reserve the most.
-  [[nodiscard]] std::uint32_t room_for_dearest() const;
 
   /// Under the correction, machines may be behind one bottleneck that nobody has stated. This is how many
   /// more viewers this one's part of it has room for, or how many too many it has. Else it is 0.
@@ -80,7 +76,6 @@ class link_budget {
   [[nodiscard]] double stated_bytes_per_ms() const;
   void read_rates();
   void review();
-  [[nodiscard]] std::uint32_t reserved_limit(double mbit_s, double share) const;
   [[nodiscard]] std::uint32_t delivered_limit(double share) const;
   [[nodiscard]] std::uint32_t corrected_limit() const;
   /// Above 1, downloads that take that long leave no room for the viewers of the sites that may be lost.
@@ -106,8 +101,8 @@ class link_budget {
   // As of the last period.
   double share_;
   double stated_mbit_s_ = 0;
-  double firm_mbit_s_ = 0;   // that, or the card's
-  double known_mbit_s_ = 0;  // that, or what pairs of responses show
+  double firm_mbit_s_ = 0;    // that, or the card's
+  double paired_mbit_s_ = 0;  // what pairs of responses show, if none is stated
   std::uint32_t served_ = 0;
   std::uint64_t joins_ = 0;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in

@@ -2,7 +2,6 @@
 
 #include "edge/load/backlog.h"
 #include "edge/load/capacity.h"
-#include "util/assert.h"
 #include "util/log.h"
 
 namespace touchline::edge {
@@ -46,32 +45,24 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
       busy_(clock, segment_period_ms),
       terms_(terms),
       processor_(link, viewers),
-      network_(clock, view, link, viewers, renditions, terms.link_share) {}
+      network_(clock, view, link, viewers, renditions, terms.given.link_share) {}
 
 void load_controller::set_terms(const machine_terms& terms) {
   terms_ = terms;
-  network_.set_share(terms.link_share);
+  network_.set_share(terms.given.link_share);
   network_.set_others_room(terms.others_link_room, terms.on_full_links);
 }
 
 loop_load load_controller::figures() const {
-  return {.viewers = viewers_.count(),
-          .limit = limit(),
-          .fitting = fitting(),
-          .firm_limit = firm_limit(),
-          .limit_with_reserve = limit_with_reserve(),
-          .firm_limit_with_slack = firm_limit_with_slack(),
-          .newcomers_allowed =
-              std::min(joins_allowed(), admits_without_video_ ? no_limit : network_.room_for_dearest()),
+  return {.has = describe(),
+          .link_mbit_s = network_.firm_mbit_s(),
+          .joins_allowed = joins_allowed(),
           .link_room = link_room(),
           .stated_mbit_s = stated_mbit_s(),
           .stock_share = stock_share_,
           .delay_ms = delay_ms(),
           .join_patience_ms = join_patience_ms(),
-          .state = state(),
-          .short_of = short_of(),
-          .loses_overlays = loses_overlays(),
-          .joins_must_wait = joins_must_wait(),
+          .slowed_by = slowed_by(),
           .accepts_promptly = accepts_promptly()};
 }
 
@@ -121,7 +112,6 @@ placement::pressure load_controller::end_period(double compositing_ms) {
   compositing_ms_ = std::lround(compositing_ms);
   stock_share_ = stock_share_of(viewers_);
   sound_share_ = std::min(std::exchange(sounds_, 0) / std::max(viewers_.watching(), 1U), 1.0);
-  handshakes_each_ = handshakes_if_displaced(stock_share_, sound_share_);
   network_.end_period();
   absl::erase_if(backlogs_, [this](const auto& each) { return each.second.due_ms <= clock_.now_ms(); });
   processor_.end_period(compositing_ms);
@@ -139,62 +129,34 @@ bool load_controller::loses_overlays() const {
   return plain_helps() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
 }
 
-std::uint32_t load_controller::processor_fits() const {
-  return std::min(processor_.limit(terms_.share, handshakes_each_),
-                  keeps_time_for_reconnecting_ ? processor_.reconnecting_limit(sound_share_) : no_limit);
+audience load_controller::describe() const {
+  audience has{
+      .viewers = viewers_.count(),
+      .timed = processor_.served(),
+      .watching = viewers_.watching(),
+      .costs = processor_.costs(stock_share_, sound_share_),
+      .loses_overlays = loses_overlays(),
+      .without_cdn = admits_without_video_ ? std::optional(network_.share_without_cdn()) : std::nullopt,
+      .seen_late = seen_late()};
+  has.costs.reconnecting_ms *= keeps_time_for_reconnecting_ ? 1 : 0;
+  network_.describe(has);
+  return has;
 }
 
-std::uint32_t load_controller::processor_limit() const {
-  if (loses_overlays()) {
-    return viewers_.watching();
-  }
-  // It is no fewer than it has, since nobody is turned out.
-  return std::max(processor_fits(), processor_.served());
+limits load_controller::limits_of(const audience& has) const {
+  supply given = terms_.given;
+  given.link_mbit_s = network_.firm_mbit_s();
+  return limits_for(has, given.part(part()));
 }
 
-std::uint32_t load_controller::sessions_for(std::uint32_t carried) const {
-  TOUCHLINE_ASSERT(viewers_.count_here() <= viewers_.count());
-  if (!admits_without_video_) {
-    return carried + (viewers_.count() - viewers_.count_here());
-  }
-  const double staying = network_.share_without_cdn();
-  return staying > 0 ? whole_viewers(carried / staying) : no_limit;
-}
-
-std::uint32_t load_controller::limit() const {
-  return std::min(processor_limit(), sessions_for(network_.limit()));
-}
-
-std::uint32_t load_controller::fitting() const {
-  return std::min(limit(), processor_fits());
-}
-
-std::uint32_t load_controller::limit_with_reserve() const {
-  return std::min(processor_.limit(1, 0), limit_with_slack());
-}
-
-std::uint32_t load_controller::limit_with_slack() const {
-  return std::min(with_half_the_slack(processor_.limit(1, 0), tune::max_loop_fill()),
-                  sessions_for(network_.limit_with_reserve()));
+limits load_controller::limits_without_cdn() const {
+  audience has = describe();
+  has.without_cdn.reset();
+  return limits_of(has);
 }
 
 bool load_controller::seen_late() const {
   return std::max(measured_ms_ + queue_ms(), network_.full_download_ms()) > tune::render_deadline_ms();
-}
-
-std::uint32_t load_controller::firm_limit() const {
-  if (seen_late()) {
-    return limit();
-  }
-  return std::min(processor_limit(), sessions_for(network_.firm_limit()));
-}
-
-std::uint32_t load_controller::firm_limit_with_slack() const {
-  if (seen_late()) {
-    return limit_with_slack();
-  }
-  return std::min(with_half_the_slack(processor_.limit(1, 0), tune::max_loop_fill()),
-                  sessions_for(network_.firm_limit_with_reserve()));
 }
 
 bool load_controller::more_than_fit() const {
@@ -228,11 +190,13 @@ load_state load_controller::state() const {
 }
 
 shortage load_controller::short_of() const {
-  if (state() == load_state::on_time) {
+  const edge::limits most = limits();
+  return viewers_.count() >= most.joins ? most.short_of : slowed_by();
+}
+
+shortage load_controller::slowed_by() const {
+  if (delay_ms() <= on_time_ms) {
     return shortage::none;
-  }
-  if (state() == load_state::full) {
-    return limit() < processor_limit() ? shortage::network : shortage::processor;
   }
   const millis write_ms = time_to_write_ms(viewers_.watching());
   const millis carry_ms =
@@ -345,7 +309,7 @@ void load_controller::report() {
       static_cast<double>(std::max(writing_ms, time_to_carry_ms(viewers_.watching_here()))) / 1000);
   busy_gauge_.Set(busy_.share(segment_period_ms));
   overloaded_gauge_.Set(plain_helps() ? 1 : 0);
-  share_gauge_.Set(terms_.share);
+  share_gauge_.Set(terms_.given.share);
   viewer_cost_gauge_.Set(processor_.viewer_ms() / 1000);
   handshake_cost_gauge_.Set(processor_.handshake_ms() / 1000);
   if (std::exchange(reported_, now) == now) {

@@ -1,12 +1,10 @@
-// How this machine is coping, for all matches together, and what follows from that. docs/overload.md is the
-// same for operators.
+// How one viewer loop is coping, for all matches together, and what follows from that. docs/overload.md is
+// the same for operators.
 //
-//   limit   the viewers who fit the processor's budget and the link's, beside the room for lost sites
+//   limit   the viewers who fit the loop and its part of the link, beside the room for lost sites (limits.h)
 //   delay   from a base's arrival until the slowest 1% of viewers have it: as measured, or as the budgets
 //           predict, whichever is longer
 //   state   on time, slow, or full at the limit
-//
-// Compositing never lowers the limit, since plain segments relieve it.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -58,25 +56,17 @@ class load_controller {
   placement::pressure end_period(double compositing_ms = 0);
 
   // Admission.
+  /// Of this loop, with its part of what the machine has.
+  [[nodiscard]] edge::limits limits() const { return limits_of(describe()); }
   /// Where joins stop.
-  [[nodiscard]] std::uint32_t limit() const;
-  /// The same, but below its viewers if they take more of the processor than its share.
-  [[nodiscard]] std::uint32_t fitting() const;
-  /// The same with the room that is kept for lost sites.
-  [[nodiscard]] std::uint32_t limit_with_reserve() const;
-  /// The same with half of the loop's slack. Displaced viewers may stay in that, but none is sent to it.
-  [[nodiscard]] std::uint32_t limit_with_slack() const;
-  /// These two are limit() and limit_with_slack() for deciding who must go. They leave out estimates of the
-  /// link, unless video is seen to be late.
-  [[nodiscard]] std::uint32_t firm_limit() const;
-  [[nodiscard]] std::uint32_t firm_limit_with_slack() const;
+  [[nodiscard]] std::uint32_t limit() const { return limits().joins; }
   /// The link carries the video of all who have a place here, reservations included.
-  [[nodiscard]] bool video_fits() const { return viewers_.count_here() <= network_.limit(); }
+  [[nodiscard]] bool video_fits() const { return viewers_.count() <= limits_without_cdn().on_link; }
   /// The same with half of the room for lost sites. All of it would fill the link so far that others'
   /// renditions were lowered.
   [[nodiscard]] bool video_fits_in_reserve() const {
-    return 2 * std::uint64_t{viewers_.count_here()} <=
-           std::uint64_t{network_.limit()} + network_.limit_with_reserve();
+    const edge::limits most = limits_without_cdn();
+    return 2 * std::uint64_t{viewers_.count()} <= std::uint64_t{most.on_link} + most.on_whole_link;
   }
   /// As link_budget::estimated_room().
   [[nodiscard]] std::int64_t link_room() const { return network_.estimated_room(); }
@@ -142,10 +132,11 @@ class load_controller {
   [[nodiscard]] bool over_budget() const;
   /// For want of processor. Its viewers then look cheaper than they are, so joins stop.
   [[nodiscard]] bool loses_overlays() const;
-  [[nodiscard]] std::uint32_t processor_fits() const;
-  [[nodiscard]] std::uint32_t processor_limit() const;
-  /// The sessions that it can have, if its link carries the video of that many.
-  [[nodiscard]] std::uint32_t sessions_for(std::uint32_t carried) const;
+  [[nodiscard]] audience describe() const;
+  [[nodiscard]] edge::limits limits_of(const audience& has) const;
+  [[nodiscard]] edge::limits limits_without_cdn() const;
+  /// The largest part of the delay, if that is too long.
+  [[nodiscard]] shortage slowed_by() const;
   /// Or all but, by what bursts and downloads have taken, and not by any prediction.
   [[nodiscard]] bool seen_late() const;
   [[nodiscard]] bool more_than_fit() const;
@@ -171,7 +162,6 @@ class load_controller {
   // As of the last.
   millis measured_ms_ = 0;
   millis compositing_ms_ = 0;
-  double handshakes_each_ = 0;  // that its viewers would need if they were displaced
   double stock_share_ = 0;
   double sound_share_ = 0;
   bool was_overfull_ = false;

@@ -3,36 +3,27 @@
 
 #include <cstdint>
 
-#include "edge/load/capacity.h"
+#include "edge/load/limits.h"
 #include "model/load_state.h"
 
 namespace touchline::edge {
 
-/// As load_controller's functions of these names.
+/// The first two are the input of limits_for(). The rest are as load_controller's functions of their names.
 struct loop_load {
-  std::uint32_t viewers = 0;
-  std::uint32_t limit = no_limit;
-  std::uint32_t fitting = no_limit;
-  std::uint32_t firm_limit = no_limit;
-  std::uint32_t limit_with_reserve = no_limit;
-  std::uint32_t firm_limit_with_slack = no_limit;
-  std::uint32_t newcomers_allowed = no_limit;
+  audience has;
+  double link_mbit_s = 0;
+  std::uint32_t joins_allowed = no_limit;
   std::int64_t link_room = 0;
   double stated_mbit_s = 0;
   double stock_share = 0;
   millis delay_ms = 0;
   millis join_patience_ms = 0;
-  load_state state = load_state::on_time;
-  shortage short_of = shortage::none;
-  bool loses_overlays = false;
-  bool joins_must_wait = false;
+  shortage slowed_by = shortage::none;
   bool accepts_promptly = true;
 };
 
 struct machine_terms {
-  /// Of the processor and of the link, that joins may fill (placement/failover_reserve.h).
-  double share = 1;
-  double link_share = 1;
+  supply given;  // but for the link's rate, which each loop reads
   /// As link_budget::set_others_room().
   std::int64_t others_link_room = 0;
   std::uint32_t on_full_links = 0;

@@ -175,7 +175,7 @@ std::optional<node_id> loop_placement::redirect_unplaced(const session_claims& s
   const bool overfull =
       !redirected && !outlook_->panicking &&
       (judged_slow() ||
-       parts_.viewers.count() >= placement::most_carried(parts_.load.firm_limit_with_slack(), capacity()));
+       parts_.viewers.count() >= placement::most_carried(parts_.load.limits().firm_with_slack, capacity()));
   const auto to = redirects_.for_unplaced(session.session, left, overfull, resource);
   if (!to) {
     to_report().arrivals.push_back({session.session, left.machine});

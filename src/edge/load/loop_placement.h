@@ -62,10 +62,10 @@ class loop_placement final : public placement::placement_service, placement::loa
   [[nodiscard]] std::uint32_t bound() const override { return part_of(outlook_->bound); }
   [[nodiscard]] std::uint32_t limit() const override { return std::min(capacity(), parts_.load.limit()); }
   [[nodiscard]] std::uint32_t firm_limit() const override {
-    return std::min(capacity(), parts_.load.firm_limit());
+    return std::min(capacity(), parts_.load.limits().firm);
   }
   [[nodiscard]] std::uint32_t limit_with_reserve() const override {
-    return std::min(capacity(), parts_.load.limit_with_reserve());
+    return std::min(capacity(), parts_.load.limits().with_reserve);
   }
 
  private:

@@ -10,6 +10,7 @@ machine_load::machine_load(parts from)
     : parts_(std::move(from)),
       loops_(parts_.loops),
       reserve_(parts_.view),
+      terms_{.given = {.compositing_threads = static_cast<double>(parts_.compositing_threads)}},
       sender_(parts_.clock),
       placement_(parts_.clock, parts_.peers, parts_.view, parts_.gossip, parts_.health, *this,
                  parts_.placement),
@@ -44,22 +45,21 @@ std::shared_ptr<const machine_outlook> machine_load::outlook() {
 void machine_load::take_report(const loop_report& report) {
   viewer_loop& from = loops_.at(report.loop);
   from.load = report.load;
-  while (!from.unreported_joins.empty() && from.unreported_joins.front() <= report.obeyed) {
-    from.unreported_joins.pop_front();
+  for (std::deque<std::uint64_t>* orders : {&from.unreported_places, &from.unreported_joins}) {
+    orders->erase(orders->begin(), std::ranges::upper_bound(*orders, report.obeyed));
   }
   for (const loop_report::change& each : report.changes) {
     from.places.apply(each, report.obeyed);
   }
-  const std::uint32_t firm_before = total_.firm_limit;
+  const std::uint32_t firm_before = limits_.firm;
   add_up();
-  if (const std::uint32_t viewers = viewer_count(); viewers <= firm_before && viewers > total_.firm_limit) {
+  if (const std::uint32_t viewers = viewer_count(); viewers <= firm_before && viewers > limits_.firm) {
     placement_.limit_fell();
   }
   if (report.period) {
     from.period = *report.period;
     if (report.loop == 0) {
-      period_ended_ = true;
-      work_out_shares();
+      end_period();
     }
   }
   for (const placement::released outcome : report.releases) {
@@ -97,31 +97,52 @@ void machine_load::take_report(const loop_report& report) {
 
 void machine_load::add_up() {
   total_ = loops_.front().load;
-  const auto add = [](std::uint32_t& sum, std::uint32_t more) { sum = std::min(sum + more, no_limit); };
   for (const viewer_loop& each : std::span(loops_).subspan(1)) {
     const loop_load& its = each.load;
-    total_.stock_share = ((total_.stock_share * total_.viewers) + (its.stock_share * its.viewers)) /
-                         std::max(total_.viewers + its.viewers, 1U);
-    total_.viewers += its.viewers;
-    add(total_.limit, its.limit);
-    add(total_.fitting, its.fitting);
-    add(total_.firm_limit, its.firm_limit);
-    add(total_.limit_with_reserve, its.limit_with_reserve);
-    add(total_.firm_limit_with_slack, its.firm_limit_with_slack);
+    total_.stock_share = ((total_.stock_share * total_.has.viewers) + (its.stock_share * its.has.viewers)) /
+                         std::max(total_.has.viewers + its.has.viewers, 1U);
+    total_.has += its.has;
     total_.link_room += its.link_room;
-    total_.state = std::min(total_.state, its.state);
-    total_.short_of = its.delay_ms > total_.delay_ms ? its.short_of : total_.short_of;
+    total_.slowed_by = its.delay_ms > total_.delay_ms ? its.slowed_by : total_.slowed_by;
     total_.delay_ms = std::max(total_.delay_ms, its.delay_ms);
     total_.join_patience_ms = std::max(total_.join_patience_ms, its.join_patience_ms);
-    total_.loses_overlays = total_.loses_overlays || its.loses_overlays;
     total_.accepts_promptly = total_.accepts_promptly && its.accepts_promptly;
   }
+  for (const viewer_loop& each : loops_) {
+    total_.has.add_reservations(each.unreported_places.size());
+  }
+  work_out_limits();
+}
+
+void machine_load::work_out_limits() {
+  terms_.given.link_mbit_s = total_.link_mbit_s;
+  limits_ = limits_for(total_.has, terms_.given);
+}
+
+void machine_load::end_period() {
+  placement::pressure& window = window_.emplace();
+  for (const viewer_loop& each : loops_) {
+    window.write_ms = std::max(window.write_ms, each.period.write_ms);
+    window.late_ms = std::max(window.late_ms, each.period.late_ms);
+  }
+  if (parts_.renderer != nullptr) {
+    const double composited_ms = parts_.renderer->busy_ms();
+    const std::uint64_t objects = parts_.renderer->burst_objects_total();
+    window.compose_ms = std::lround(composited_ms - std::exchange(composited_before_ms_, composited_ms));
+    window.combinations = static_cast<std::uint32_t>(objects - std::exchange(objects_before_, objects));
+  }
+  // A newcomer adds a composite only if it brings a new combination, as that part of these viewers did.
+  const double viewers = std::max(total_.has.timed, min_viewers_timed);
+  terms_.given.compositing_ms =
+      static_cast<double>(window.compose_ms) / viewers * std::min(window.combinations / viewers, 1.0);
+  work_out_shares();
 }
 
 void machine_load::work_out_shares() {
   reserve_.update();
-  terms_.share = reserve_.share(parts_.view.self(), total_.stock_share);
-  terms_.link_share = terms_.share * reserve_.for_sizes(link_rates_);
+  terms_.given.share = reserve_.share(parts_.view.self(), total_.stock_share);
+  terms_.given.link_share = terms_.given.share * reserve_.for_sizes(link_rates_);
+  work_out_limits();
   outlook_.reset();
 }
 
@@ -173,8 +194,8 @@ std::uint32_t machine_load::guests() const {
 }
 
 std::uint32_t machine_load::limit_beside_guests() const {
-  const auto freed = static_cast<std::uint32_t>(total_.fitting * reserve_.freed());
-  return std::min(total_.fitting - freed + (total_.loses_overlays ? 0 : guests()), total_.limit_with_reserve);
+  const auto freed = static_cast<std::uint32_t>(limits_.fitting * reserve_.freed());
+  return std::min(limits_.fitting - freed + (total_.has.loses_overlays ? 0 : guests()), limits_.with_reserve);
 }
 
 placement::painter_state machine_load::painter() const {
@@ -187,24 +208,6 @@ placement::painter_state machine_load::painter() const {
 
 bool machine_load::joins_must_wait() const {
   return std::ranges::all_of(loops_, &viewer_loop::joins_must_wait);
-}
-
-std::optional<placement::pressure> machine_load::take_window() {
-  if (!std::exchange(period_ended_, false)) {
-    return std::nullopt;
-  }
-  placement::pressure window;
-  for (const viewer_loop& each : loops_) {
-    window.write_ms = std::max(window.write_ms, each.period.write_ms);
-    window.late_ms = std::max(window.late_ms, each.period.late_ms);
-  }
-  if (parts_.renderer != nullptr) {
-    const double composited_ms = parts_.renderer->busy_ms();
-    const std::uint64_t objects = parts_.renderer->burst_objects_total();
-    window.compose_ms = std::lround(composited_ms - std::exchange(composited_before_ms_, composited_ms));
-    window.combinations = static_cast<std::uint32_t>(objects - std::exchange(objects_before_, objects));
-  }
-  return window;
 }
 
 std::optional<node_id> machine_load::owner_of(match_id match, combination choice) const {
@@ -245,6 +248,9 @@ void machine_load::reserve(const placement::viewer_slot& viewer, bool just_joine
   reported_place place{viewer};
   place.slot.since_ms = parts_.clock.now_ms();
   owner.places.put(place, ++owner.ordered);
+  owner.unreported_places.push_back(owner.ordered);
+  total_.has.add_reservations(1);
+  work_out_limits();
   if (just_joined) {
     owner.unreported_joins.push_back(owner.ordered);
   }

@@ -32,6 +32,7 @@ class machine_load final : placement::viewer_host {
     const feed::outage_monitor& outage;
     placement::options placement;
     std::uint32_t loops = 1;
+    std::uint32_t compositing_threads = 1;
     std::function<bool()> takes_viewers;
     const render::painter_check* painter = nullptr;
     const render::render_cache* renderer = nullptr;
@@ -51,9 +52,9 @@ class machine_load final : placement::viewer_host {
   [[nodiscard]] std::uint32_t viewer_count() const override;
   /// Its viewers whose joins came to other sites, by that site.
   [[nodiscard]] std::map<site_id, std::uint32_t> from_other_sites() const;
-  /// These two are the worst loop's.
+  /// The worst loop's.
   [[nodiscard]] millis delay_ms() const { return total_.delay_ms; }
-  [[nodiscard]] shortage short_of() const { return total_.short_of; }
+  [[nodiscard]] shortage short_of() const { return is_full() ? limits_.short_of : total_.slowed_by; }
 
  private:
   struct viewer_loop {
@@ -65,13 +66,12 @@ class machine_load final : placement::viewer_host {
     bool wants_outlook = false;
     millis outlook_sent_ms = 0;
     std::uint64_t ordered = 0;
-    std::deque<std::uint64_t> unreported_joins;                      // their orders' numbers
+    std::deque<std::uint64_t> unreported_places;                     // their orders' numbers
+    std::deque<std::uint64_t> unreported_joins;                      // likewise
     std::deque<std::function<void(placement::released)>> releasing;  // as ordered
 
     /// Its last report allows no more newcomers than it has been sent since.
-    [[nodiscard]] bool joins_must_wait() const {
-      return load.joins_must_wait || unreported_joins.size() >= std::max(load.newcomers_allowed, 1U);
-    }
+    [[nodiscard]] bool joins_must_wait() const { return unreported_joins.size() >= load.joins_allowed; }
   };
 
   [[nodiscard]] bool serving() const override { return !parts_.outage.cut_off(); }
@@ -80,19 +80,19 @@ class machine_load final : placement::viewer_host {
   [[nodiscard]] bool needs_painter(match_id match) const override {
     return parts_.painter != nullptr && parts_.painter->needed_by(match);
   }
-  [[nodiscard]] std::uint32_t limit() const override { return total_.limit; }
-  [[nodiscard]] std::uint32_t firm_limit() const override { return total_.firm_limit; }
-  [[nodiscard]] std::uint32_t fitting() const override { return total_.fitting; }
+  [[nodiscard]] std::uint32_t limit() const override { return limits_.joins; }
+  [[nodiscard]] std::uint32_t firm_limit() const override { return limits_.firm; }
+  [[nodiscard]] std::uint32_t fitting() const override { return limits_.fitting; }
   [[nodiscard]] std::optional<std::uint32_t> most_kept() const override { return most_kept_; }
   [[nodiscard]] double freed_share() const override { return reserve_.freed(); }
   [[nodiscard]] double link_mbit_s() const override { return total_.stated_mbit_s; }
   void set_link_rates(const std::vector<double>& mbit_s) override { link_rates_ = mbit_s; }
-  [[nodiscard]] std::uint32_t limit_with_reserve() const override { return total_.limit_with_reserve; }
-  [[nodiscard]] std::uint32_t limit_with_slack() const override { return total_.firm_limit_with_slack; }
+  [[nodiscard]] std::uint32_t limit_with_reserve() const override { return limits_.with_reserve; }
+  [[nodiscard]] std::uint32_t limit_with_slack() const override { return limits_.firm_with_slack; }
   [[nodiscard]] std::uint32_t limit_beside_guests() const override;
   [[nodiscard]] bool on_time() const override { return total_.delay_ms <= on_time_ms; }
   [[nodiscard]] bool network_is_full() const override {
-    return total_.state == load_state::full && total_.short_of == shortage::network;
+    return is_full() && limits_.short_of == shortage::network;
   }
   [[nodiscard]] std::int64_t link_room() const override { return total_.link_room; }
   void set_others_link_room(std::int64_t viewers, std::uint32_t on_full_links) override {
@@ -102,7 +102,7 @@ class machine_load final : placement::viewer_host {
   [[nodiscard]] bool joins_must_wait() const override;
   [[nodiscard]] millis join_patience_ms() const override { return total_.join_patience_ms; }
   [[nodiscard]] bool accepts_promptly() const override { return total_.accepts_promptly; }
-  std::optional<placement::pressure> take_window() override;
+  std::optional<placement::pressure> take_window() override { return std::exchange(window_, std::nullopt); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override;
   void for_each_slot(const std::function<bool(const placement::viewer_slot&)>& visit) const override;
   std::uint64_t draw_random(std::optional<std::uint32_t> loop) override;
@@ -115,7 +115,10 @@ class machine_load final : placement::viewer_host {
 
   /// Its viewers whose own machines are lost or out of service.
   [[nodiscard]] std::uint32_t guests() const;
+  [[nodiscard]] bool is_full() const { return total_.has.viewers >= limits_.joins; }
   void add_up();
+  void work_out_limits();
+  void end_period();
   void work_out_shares();
   void place_join(std::uint32_t loop, const loop_report::join& asked);
   /// The loop that has a place for it, which is nearly always its owner. Null if none has.
@@ -127,12 +130,13 @@ class machine_load final : placement::viewer_host {
 
   parts parts_;
   std::vector<viewer_loop> loops_;
-  loop_load total_;
+  loop_load total_;  // with the places that have been granted since the loops reported
+  limits limits_;
   placement::failover_reserve reserve_;
   std::vector<double> link_rates_;
   machine_terms terms_;
   std::optional<std::uint32_t> most_kept_;
-  bool period_ended_ = false;
+  std::optional<placement::pressure> window_;
   double composited_before_ms_ = 0;
   std::uint64_t objects_before_ = 0;
   std::shared_ptr<const machine_outlook> outlook_;

@@ -14,8 +14,6 @@ constexpr auto viewers_work = {priority::prompt_reads, priority::writes, priorit
                                priority::reads};
 constexpr auto callers_work = {priority::handshakes, priority::upkeep};
 
-/// With fewer, a busy loop is not their doing.
-constexpr std::uint32_t min_viewers = 100;
 /// With fewer in a period, the work of their class is not their doing.
 constexpr double min_callers = 10;
 /// Of processor. The dearest that has been measured is 0.7.
@@ -95,7 +93,7 @@ void processor_budget::end_period(double compositing_ms) {
   }
   // Plain segments would not shorten the wait for the write threads either.
   plain_saves_time_ = std::max(besides_ms, remembered_ms) > writing_ms + seen.writers_ms;
-  if (viewers < min_viewers) {
+  if (viewers < min_viewers_timed) {
     viewers_alone_ = viewers_with_peers_ = {};
     return;
   }
@@ -120,34 +118,18 @@ double processor_budget::viewers_ms() const {
   return viewer_ms() * viewers_.watching();
 }
 
-std::uint32_t processor_budget::limit(double share, double handshakes_each) const {
-  // The displaced already had their replicas, and their receipts come only in the next period.
-  const double alone_ms = viewers_alone_.each_ms();
-  const double peers_ms = (viewers_with_peers_.each_ms() - alone_ms) * served_;
-  return std::min(steady_limit(share),
-                  viewers_for_arrival(alone_ms, handshakes_each * handshake_ms(), share, peers_ms));
-}
-
-std::uint32_t processor_budget::reconnecting_limit(double sound_share) const {
-  const double alone_ms = viewers_alone_.each_ms();
-  if (alone_ms == 0 || write_ms_ == 0) {
-    return no_limit;
+loop_costs processor_budget::costs(double stock_share, double sound_share) const {
+  loop_costs timed{.viewer_ms = viewer_ms(),
+                   .newcomer_ms = at_least_a_write(viewers_alone_),
+                   .requests_ms = viewers_alone_.each_ms(),
+                   .displaced_ms = handshakes_if_displaced(stock_share, sound_share) * handshake_ms()};
+  if (timed.requests_ms > 0 && write_ms_ > 0) {
+    // The handshakes' class also serves those who are behind, which reconnecting adds nothing to.
+    const double slowdown = std::max(at_least_a_write({}) / write_ms_, 1.0);
+    timed.reconnecting_ms = timed.requests_ms + (handshakes_if_displaced(1, sound_share) *
+                                                 std::min(handshake_ms(), max_handshake_ms * slowdown));
   }
-  // The handshakes' class also serves those who are behind, which reconnecting adds nothing to.
-  const double slowdown = std::max(at_least_a_write({}) / write_ms_, 1.0);
-  return viewers_for_reconnecting(alone_ms, std::min(handshake_ms(), max_handshake_ms * slowdown),
-                                  sound_share);
-}
-
-std::uint32_t processor_budget::steady_limit(double share) const {
-  const std::uint32_t at_this_cost = viewers_for_loop(viewer_ms(), share);
-  if (at_this_cost <= served_ || at_this_cost == no_limit) {
-    return at_this_cost;
-  }
-  // Much of the peers' work is the same for any audience. So it takes from the time that is left, but it is
-  // not expected of those who have yet to come.
-  const double left = 1 - (static_cast<double>(served_) / at_this_cost);
-  return whole_viewers(served_ + (left * viewers_for_loop(at_least_a_write(viewers_alone_), share)));
+  return timed;
 }
 
 }  // namespace touchline::edge

@@ -1,4 +1,4 @@
-// How many viewers the event loop can serve, from what each kind of its work is timed to cost.
+// What each kind of the event loop's work is timed to cost.
 //
 //   viewers   reading requests, writing responses, and handing out composites
 //   callers   handshakes with their first requests, joins, and whatever else runs in spare time
@@ -13,6 +13,7 @@
 #include <cstdint>
 
 #include "edge/delivery/viewer_table.h"
+#include "edge/load/limits.h"
 #include "edge/load/viewer_link.h"
 #include "edge/load/write_cost.h"
 
@@ -30,11 +31,8 @@ class processor_budget {
   /// Other threads composited for that long in it.
   void end_period(double compositing_ms);
 
-  /// The viewers for whom there is time, if they may fill that share of the edge and the displaced get the
-  /// rest. Each who is displaced brings that many handshakes too.
-  [[nodiscard]] std::uint32_t limit(double share, double handshakes_each) const;
-  /// As viewers_for_reconnecting().
-  [[nodiscard]] std::uint32_t reconnecting_limit(double sound_share) const;
+  /// That part of the viewers have stock players, and that part have sound that is apart from their video.
+  [[nodiscard]] loop_costs costs(double stock_share, double sound_share) const;
   /// Who were watching when the last period ended.
   [[nodiscard]] std::uint32_t served() const { return served_; }
   /// Of a period, for all that one viewer needs. 0 until that has been timed.
@@ -87,7 +85,6 @@ class processor_budget {
     [[nodiscard]] double each_ms() const { return ms / std::max(count, 1.0); }
   };
 
-  [[nodiscard]] std::uint32_t steady_limit(double share) const;
   [[nodiscard]] double at_least_a_write(const cost& of_viewers) const;
   [[nodiscard]] reading read() const;
 

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "edge/load/capacity.h"
+#include "edge/load/limits.h"
+#include "model/tunables.h"
 #include "placement/failover_reserve.h"
 #include "sessions/replica/handover_planner.h"
 
@@ -23,22 +24,25 @@ cluster::cluster_map map_of(const sizing_inputs& inputs, std::uint32_t machines_
   return map;
 }
 
-std::uint32_t link_limit(const sizing_inputs& inputs, double share) {
-  return whole_viewers(reservable_bytes(inputs.link_mbit_s, share) / inputs.viewer_bytes());
+/// Of an empty edge.
+limits limits_at(const sizing_inputs& inputs, double share) {
+  const auto handshakes_ms = [&](double stock_share) {
+    return handshakes_if_displaced(stock_share, inputs.sound_share) * inputs.handshake_ms;
+  };
+  return limits_for(
+      {.costs = {.viewer_ms = inputs.viewer_ms,
+                 .newcomer_ms = inputs.viewer_ms,
+                 .requests_ms = inputs.viewer_ms,
+                 .displaced_ms = handshakes_ms(inputs.stock_share),
+                 .reconnecting_ms = inputs.capacity_is_set ? 0 : inputs.viewer_ms + handshakes_ms(1)},
+       .dearest_bytes = inputs.viewer_bytes()},
+      {.link_mbit_s = inputs.link_mbit_s, .share = share, .link_share = share});
 }
 
-std::uint32_t loop_limit(const sizing_inputs& inputs, double share) {
-  const double arrival_ms =
-      handshakes_if_displaced(inputs.stock_share, inputs.sound_share) * inputs.handshake_ms;
-  return std::min(
-      {viewers_for_loop(inputs.viewer_ms, share), viewers_for_arrival(inputs.viewer_ms, arrival_ms, share),
-       inputs.capacity_is_set
-           ? no_limit
-           : viewers_for_reconnecting(inputs.viewer_ms, inputs.handshake_ms, inputs.sound_share)});
-}
-
+/// An edge takes one viewer whom its link cannot carry, but no plan should count on that.
 std::uint32_t limit(const sizing_inputs& inputs, double share) {
-  return std::min({link_limit(inputs, share), loop_limit(inputs, share), inputs.capacity});
+  const bool carries_one = inputs.viewer_bytes() <= inputs.link_mbit_s * 125 * segment_period_ms * share;
+  return carries_one ? std::min(limits_at(inputs, share).joins, inputs.capacity) : 0;
 }
 
 }  // namespace
@@ -55,8 +59,8 @@ sizing size_with(const sizing_inputs& inputs, std::uint32_t machines_per_site) {
   for (node_id edge = 0; map.knows(edge); ++edge) {
     const double share = reserve.share(edge, inputs.stock_share);
     sized.share += share / edges;
-    sized.link_limit += link_limit(inputs, share) / edges;
-    sized.loop_limit += loop_limit(inputs, share) / edges;
+    sized.link_limit += limits_at(inputs, share).on_link / edges;
+    sized.loop_limit += limits_at(inputs, share).on_loops / edges;
     sized.admitted += limit(inputs, share);
   }
   return sized;
