@@ -51,13 +51,13 @@ class lean_server final : io::watcher {
 
   void write_slice() {
     const millis until_ms = loop_.now_ms() + slice_ms;
-    for (; written_ < due_.size() && !server_.writers_busy() && loop_.now_ms() < until_ms; ++written_) {
+    for (; written_ < due_.size() && loop_.now_ms() < until_ms; ++written_) {
       answer(due_[written_].first, folder_.find(due_[written_].second));
     }
     const bool more = written_ < due_.size();
     server_.defer_reading(defer_ && more ? 10 * slice_ms : 0);
     if (more) {
-      loop_.after(server_.writers_busy() ? 1 : 0, [this] { write_slice(); });
+      loop_.after(0, [this] { write_slice(); });
     } else {
       log_.end(written_);
     }
@@ -83,7 +83,6 @@ int main(int argc, char** argv) try {
   CLI::App app("Serves a folder of segments with the product's HTTP server.");
   app.add_option("listen", options.listen)->required();
   app.add_option("folder", folder)->required();
-  app.add_option("--threads", options.write_threads);
   app.add_option("--mbit", options.burst_mbit_s);
   app.add_option("--certificate", options.certificate_file);
   app.add_option("--key", options.key_file);

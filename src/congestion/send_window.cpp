@@ -276,11 +276,6 @@ void send_window::poll() {
 }
 
 bool send_window::follow(probe& each, millis now_ms) {
-  if (each.to->unwritten(each.serial)) {
-    each.sent_ms = each.unheard_at_ms = now_ms;
-    each.next_poll_ms = now_ms + 1;
-    return true;
-  }
   const std::optional<io::tcp_progress> seen = each.to->progress(each.serial);
   const millis age_ms = now_ms - each.sent_ms;
   // With no word of anything for that long, this process was stopped or cut off. No link is that slow.

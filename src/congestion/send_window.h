@@ -49,8 +49,6 @@ class send_window {
     [[nodiscard]] virtual std::optional<io::tcp_progress> progress(std::uint64_t serial) const = 0;
     /// Its packets leave no faster than that from now on, or as fast as TCP likes if there is no value.
     virtual void cap_pace(std::optional<double> bytes_per_ms) = 0;
-    /// That write has yet to be handed to the socket.
-    [[nodiscard]] virtual bool unwritten(std::uint64_t /*serial*/) const { return false; }
     /// All that it has been given so far, acknowledged or not. 0 will do if the socket is empty.
     [[nodiscard]] virtual std::uint64_t wire_bytes() const { return 0; }
 

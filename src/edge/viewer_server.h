@@ -24,7 +24,6 @@ class viewer_server final : viewer_link {
   void limit_backlog(int connections, millis for_ms) override { server_.limit_backlog(connections, for_ms); }
   void let_in(double share) override { server_.let_in(share); }
   [[nodiscard]] std::uint64_t callers_ignored() const override { return server_.callers_ignored(); }
-  [[nodiscard]] bool writers_busy() const override { return server_.writers_busy(); }
   congestion::send_window& window() override { return server_.window(); }
   [[nodiscard]] millis accept_wait_ms() const override { return server_.accept_wait_ms(); }
   [[nodiscard]] link_rates rates() const override { return rates_; }

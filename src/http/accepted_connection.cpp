@@ -1,7 +1,5 @@
 #include "http/accepted_connection.h"
 
-#include <sys/epoll.h>
-
 namespace touchline::http {
 
 accepted_connection::accepted_connection(server_context& server)
@@ -15,14 +13,7 @@ std::optional<millis> accepted_connection::seen_to_come_ms() const {
 }
 
 bool accepted_connection::seen_to_close() const {
-  return hang_up_waits() || (lent_ ? closed_before_loan_ || (missed_events_ & EPOLLRDHUP) != 0
-                                   : stream_.hung_up() || stream_.ended());
-}
-
-void accepted_connection::begin_loan() {
-  set_standby(false);  // or it could be closed to make room
-  closed_before_loan_ = seen_to_close();
-  lent_ = true;
+  return hang_up_waits() || stream_.hung_up() || stream_.ended();
 }
 
 bool accepted_connection::account_for(std::size_t held_bytes, bool blocked) {
@@ -37,7 +28,7 @@ bool accepted_connection::account_for(std::size_t held_bytes, bool blocked) {
 }
 
 void accepted_connection::for_each_shared(io::buffer_visitor visit) const {
-  if (blocked_ && !lent_) {
+  if (blocked_) {
     stream_.for_each_shared(visit);
   }
 }
@@ -66,10 +57,6 @@ void accepted_connection::offer_session_ticket() {
   if (!server_.owner.client_poller().first_queued_ms(util::priority::handshakes)) {
     stream_.queue_session_ticket();
   }
-}
-
-void accepted_connection::write_queued() {
-  stream_.notice(EPOLLOUT);
 }
 
 void accepted_connection::cap_pace(std::optional<double> bytes_per_ms) {

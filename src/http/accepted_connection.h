@@ -1,5 +1,5 @@
 // What a client's connection has in any version of HTTP: its socket, its share of the server's limits, and
-// its dealings with the send window and the write threads.
+// its dealings with the send window.
 //
 // The object is reused but never freed while its server lives.
 #pragma once
@@ -13,12 +13,12 @@
 #include "http/http_server.h"
 #include "http/read_gatherer.h"
 #include "http/server_group.h"
-#include "http/write_threads.h"
 #include "io/stream.h"
 
 namespace touchline::http {
 
 class http2_connection;
+class server_connection;
 struct server_context;
 
 /// A client that sends or reads a body at less than 64 KB a second runs out of time in the end.
@@ -42,15 +42,10 @@ class accepted_connection : public io::watcher,
   /// Closes a standby at once.
   virtual void give_up_place() = 0;
   virtual void reset() = 0;
-  /// Of its unsent responses, unless a write thread has them.
+  /// Of its unsent responses.
   virtual void for_each_shared(io::buffer_visitor visit) const;
-  /// For how long its client has taken next to nothing, going by calls that are a sweep apart. Not while
-  /// lent.
+  /// For how long its client has taken next to nothing, going by calls that are a sweep apart.
   millis unread_ms(millis running_ms);
-
-  /// For write_threads. The first can run on one of them, and the second runs on the loop.
-  void write_queued();
-  virtual void give_back_resumed(bool written) = 0;
 
  private:
   friend class server_connection;
@@ -71,10 +66,7 @@ class accepted_connection : public io::watcher,
   [[nodiscard]] millis now_ms() const;
   /// When the input that the loop has just reported came, if the loop was watching.
   [[nodiscard]] std::optional<millis> seen_to_come_ms() const;
-  /// It may be asked while the stream is lent.
   [[nodiscard]] bool seen_to_close() const;
-  /// From now on the loop may read nothing of the stream but its socket's number, and must not close it.
-  void begin_loan();
   [[nodiscard]] util::priority reading_level() const {
     return read_promptly_ ? util::priority::prompt_reads : util::priority::reads;
   }
@@ -100,9 +92,6 @@ class accepted_connection : public io::watcher,
     millis since_ms = 0;
     millis asked_ms = 0;
   } taken_;
-  std::uint32_t missed_events_ = 0;  // while it is lent
-  bool lent_ = false;
-  bool closed_before_loan_ = false;
   bool blocked_ = false;
   bool pace_capped_ = false;
   bool read_promptly_ = false;
@@ -128,7 +117,6 @@ struct server_context {
   read_gatherer gatherer{owner};
   exchange_pool exchanges{owner};
   std::string date_line;
-  write_threads* writers = nullptr;
   std::vector<std::unique_ptr<accepted_connection>> connections;  // of both versions, open or not
   std::vector<server_connection*> unused;
   std::vector<http2_connection*> unused_http2;

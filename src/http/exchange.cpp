@@ -115,12 +115,6 @@ void exchange::check_delivery() {
   }
 }
 
-void exchange::check_expiry() {
-  if (may_expire() && now_ms() >= deliveries_.expiry_ms()) {
-    enforce_expiry();
-  }
-}
-
 bool exchange::expires_soon(millis now_ms) const {
   return deliveries_.expiry_ms() < now_ms + expiry_notice_ms;
 }
@@ -128,7 +122,7 @@ bool exchange::expires_soon(millis now_ms) const {
 void exchange::sweep(millis now_ms) {
   if (expires_soon(now_ms)) {
     enforce_expiry();
-  } else if (deliveries_.has_reports_due() && !transport_->lent()) {
+  } else if (deliveries_.has_reports_due()) {
     check_delivery();
   }
 }
@@ -149,11 +143,9 @@ bool exchange::has_begun_to_arrive() const {
 
 void exchange::enforce_expiry() {
   const millis began_ms = now_ms();
-  if (!transport_->lent()) {
-    check_delivery();
-    deliveries_.renew_expiry();
-  }
-  if (transport_->lent() || began_ms < deliveries_.expiry_ms()) {
+  check_delivery();
+  deliveries_.renew_expiry();
+  if (began_ms < deliveries_.expiry_ms()) {
     time_expiry();
     return;
   }

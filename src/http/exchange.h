@@ -46,8 +46,6 @@ class exchange final : public responder, public body_writer::target, public exch
   void cancel();
   /// Reports what has arrived. It costs a system call, unless nothing is being followed.
   void check_delivery();
-  /// For a transport that can be lent again before the expiry's timer has had a turn.
-  void check_expiry();
   /// Call it at least every `max_sweep_period_ms`.
   void sweep(millis now_ms);
 

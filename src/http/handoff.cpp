@@ -5,7 +5,6 @@
 
 #include "http/http2_connection.h"
 #include "http/server_connection.h"
-#include "util/assert.h"
 
 namespace touchline::http {
 namespace {
@@ -17,7 +16,6 @@ constexpr millis max_handoff_wait_ms = 100;
 }  // namespace
 
 accepted_connection::parcel accepted_connection::pack() {
-  TOUCHLINE_ASSERT(!lent_);
   set_standby(false);
   accepted_connection::cap_pace(std::nullopt);  // the next server does not know of it
   account_for(0, false);
@@ -67,8 +65,8 @@ void server_connection::arrive(parcel moved, arrival_tracker arrival, std::strin
 }
 
 bool http2_connection::can_leave() const {
-  return !lent_ && !closing_ && !resetting_ && !session_->has_announced_goodbye() &&
-         stream_.queued_bytes() == 0 && std::ranges::none_of(streams(), &http2_stream::holds_exchange);
+  return !closing_ && !resetting_ && !session_->has_announced_goodbye() && stream_.queued_bytes() == 0 &&
+         std::ranges::none_of(streams(), &http2_stream::holds_exchange);
 }
 
 bool http2_connection::handles_here(const http2_stream& next) {

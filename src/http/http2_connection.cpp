@@ -34,7 +34,6 @@ void http2_connection::take_over(accepted_connection& from, const arrival_tracke
 
 void http2_connection::begin_serving() {
   handshake_ = {};
-  offered_writes_ = writes_;
   used_ms_ = server_.owner.running_ms();
   closing_ = resetting_ = false;
   may_wait_to_leave_ = true;
@@ -48,20 +47,8 @@ void http2_connection::on_ready(std::uint32_t events) {
       input_seen_ms_ = seen_to_come_ms();
     }
   }
-  const bool has_room = (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) == EPOLLOUT;
-  if (lent_) {
-    missed_events_ |= events;
-  } else if (has_room && stream_.queued_bytes() > 0 && can_lend()) {
-    lend();
-    missed_events_ = events & ~std::uint32_t{EPOLLOUT};
-  } else {
-    take_turn(events, level() != priority::writes);
-  }
-}
-
-void http2_connection::take_turn(std::uint32_t events, bool handles_requests) {
+  const bool handles_requests = level() != priority::writes;
   settle_after([&] {
-    std::ranges::for_each(streams(), &http2_stream::check_expiry);
     if (resetting_) {
       return;
     }
@@ -112,9 +99,6 @@ void http2_connection::receive(std::string_view input) {
 }
 
 void http2_connection::read_ahead() {
-  if (lent_) {
-    return;
-  }
   input_seen_ms_.reset();
   if (!input_waits_) {
     input_after_ms_ = std::max(input_after_ms_, ready_after_ms());
@@ -130,7 +114,7 @@ http2_stream* http2_connection::next_request() const {
   std::size_t copied_bytes = 0;
   for (http2_stream& each : streams()) {
     if (each.awaits_handler()) {
-      return copied_bytes <= max_held_bytes && (!lent_ || each.is_get()) ? &each : nullptr;
+      return copied_bytes <= max_held_bytes ? &each : nullptr;
     }
     copied_bytes += each.unframed().copied_bytes();
   }
@@ -141,23 +125,20 @@ void http2_connection::handle_requests() {
   if (next_request() == nullptr || session_->fault()) {
     return;
   }
-  if (!lent_) {  // a request brings earlier responses' acknowledgements, and the socket is in the cache
-    std::ranges::for_each(streams(), &http2_stream::check_delivery);
-  }
+  // A request brings earlier responses' acknowledgements, and the socket is in the cache.
+  std::ranges::for_each(streams(), &http2_stream::check_delivery);
   for (int served = 0; served < streams_per_turn && next_request() != nullptr; ++served) {
     if (!handles_here(*next_request())) {
       return;
     }
     next_request()->handle(peer_);
   }
-  if (!lent_) {
-    offer_session_ticket();
-    stream_.flush();
-  }
+  offer_session_ticket();
+  stream_.flush();
 }
 
 bool http2_connection::is_only_use(const http2_stream& which) const {
-  return !lent_ && stream_.queued_bytes() == 0 && streams().size() == 1 && &streams().front() == &which;
+  return stream_.queued_bytes() == 0 && streams().size() == 1 && &streams().front() == &which;
 }
 
 void http2_connection::hold_as_standby(const http2_stream& held) {
@@ -174,7 +155,7 @@ void http2_connection::note_response(const http2_stream& on, const response& sta
 
 void http2_connection::send(const http2_stream& on, const exchange& from, std::size_t head_bytes) {
   server_.gatherer.responded();
-  newest_start_ = lent_ ? lent_end_ : stream_.least_wire_bytes();
+  newest_start_ = stream_.least_wire_bytes();
   for (const http2_stream& other : streams()) {
     const bool goes_first = std::pair(other.rank(), other.id()) < std::pair(on.rank(), on.id());
     newest_start_ += goes_first ? other.unframed().size() : 0;
@@ -211,44 +192,16 @@ std::size_t http2_connection::round_bytes() {
   return unframed_bytes() <= io::send_room::unasked_bytes ? most : stream_.batch_of(most);
 }
 
-bool http2_connection::write_frames() {
+void http2_connection::write_frames() {
   for (bool more = true; more && stream_.queued_bytes() == 0 && !stream_.write_closed();) {
-    const std::size_t body_bytes = session_->frame(round_bytes());
+    session_->frame(round_bytes());
     more = session_->has_more();
     if (!more &&
         unframed_bytes() > 0) {  // the client's flow control holds it up, which says nothing of the link
       forgotten_writes_ = writes_;
     }
-    if (body_bytes > 0 && can_lend()) {
-      return true;
-    }
     stream_.flush();
   }
-  offered_writes_ = writes_;
-  return false;
-}
-
-bool http2_connection::can_lend() const {
-  // The handler of a write may ask at any moment whether its client has given up, and only reading tells.
-  const auto is_write = [](const http2_stream& each) { return !each.is_get() && each.unanswered(); };
-  return server_.writers != nullptr && !closing_ && std::ranges::none_of(streams(), is_write);
-}
-
-void http2_connection::lend() {
-  begin_loan();
-  lent_end_ = stream_.least_wire_bytes();
-  lent_writes_ = writes_;
-  server_.writers->resume(*this, stream_.queued_bytes());
-}
-
-void http2_connection::give_back_resumed(bool written) {
-  lent_ = false;
-  const std::uint32_t missed = std::exchange(missed_events_, 0);
-  if (std::exchange(offered_writes_, lent_writes_) != lent_writes_ && !written) {
-    count_refusal(refusal::unanswered);
-    resetting_ = true;
-  }
-  take_turn(written ? missed : missed | EPOLLOUT, false);
 }
 
 void http2_connection::reset() {
@@ -258,7 +211,7 @@ void http2_connection::reset() {
 
 void http2_connection::settle() {
   unsettled_ = true;
-  if (busy_ || lent_) {
+  if (busy_) {
     return;
   }
   if (const auto owner = std::exchange(leaving_for_, std::nullopt)) {
@@ -266,10 +219,9 @@ void http2_connection::settle() {
     return;
   }
   busy_ = true;
-  bool wants_thread = false;
   // Again if a source that was stopped has answered another stream.
   while (std::exchange(unsettled_, false) && !resetting_) {
-    wants_thread = wants_thread || write_frames();
+    write_frames();
     remove_finished();
   }
   if (const auto fault = account_for_buffers() ? session_->fault() : refusal::out_of_buffers) {
@@ -284,9 +236,6 @@ void http2_connection::settle() {
       stream_.finish_writing();
     }
     queue_turns();
-    if (wants_thread) {
-      lend();
-    }
   }
   busy_ = false;
 }

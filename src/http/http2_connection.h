@@ -31,13 +31,11 @@ class http2_connection final : public accepted_connection {
   void give_up_place() override;
   void reset() override;
   void for_each_shared(io::buffer_visitor visit) const override;
-  void give_back_resumed(bool written) override;
 
   // For its streams.
 
   [[nodiscard]] http2_session& session() { return *session_; }
   [[nodiscard]] const io::stream& stream() const { return stream_; }
-  [[nodiscard]] bool lent() const { return lent_; }
   [[nodiscard]] bool client_seen_to_go() const { return seen_to_close(); }
   /// Reads the frames that the kernel has, out of turn. A client that gives up says so in one of them.
   void read_ahead();
@@ -62,7 +60,6 @@ class http2_connection final : public accepted_connection {
   [[nodiscard]] std::list<http2_stream>& streams() const { return session_->streams(); }
   void begin_serving();
   void on_ready(std::uint32_t events) override;
-  void take_turn(std::uint32_t events, bool handles_requests);
   void settle_after(absl::FunctionRef<void()> work);
 
   void read_frames();
@@ -70,14 +67,10 @@ class http2_connection final : public accepted_connection {
   [[nodiscard]] http2_stream* next_request() const;
   void handle_requests();
 
-  /// True if it has left a round in the queue, for a write thread to send.
-  bool write_frames();
-  [[nodiscard]] bool can_lend() const;
-  void lend();
+  void write_frames();
   [[nodiscard]] std::size_t unframed_bytes() const;
   [[nodiscard]] std::size_t round_bytes();
   [[nodiscard]] bool is_only_use(const http2_stream& which) const;
-  [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial > offered_writes_; }
   [[nodiscard]] std::uint64_t wire_bytes() const override { return newest_start_; }
   void cap_pace(std::optional<double> bytes_per_ms) override;
 
@@ -101,10 +94,7 @@ class http2_connection final : public accepted_connection {
   request_turn request_turn_{*this};
   arrival_tracker handshake_;               // for the first request
   millis used_ms_ = 0;                      // when it last had a stream, on the running clock
-  std::uint64_t lent_end_ = 0;              // on the wire, of what a write thread has
   std::uint64_t newest_start_ = 0;          // on the wire, of the newest write
-  std::uint64_t lent_writes_ = 0;           // those that came before the loan
-  std::uint64_t offered_writes_ = 0;        // those that wait for nothing but the socket
   std::optional<std::size_t> leaving_for_;  // until the end of this turn
   util::timer wait_to_leave_{server_.owner};
   bool may_wait_to_leave_ = false;  // only before the first request that has an owner

@@ -101,9 +101,7 @@ struct http2_session::callbacks {
       of(self).newest_request_bytes_ += frame_head_bytes + frame->hd.length;
     }
     if (frame->hd.type == NGHTTP2_RST_STREAM) {
-      if (!stream->lent()) {
-        stream->check_delivery();  // all of it may have arrived first
-      }
+      stream->check_delivery();  // all of it may have arrived first
       stream->note_cancelled();
     } else if (ends_message(*frame)) {
       stream->end_request();
@@ -158,7 +156,6 @@ struct http2_session::callbacks {
     send(session, head, frame_head_bytes, 0, self);
     of(self).find(frame->hd.stream_id)->frame(size, *of(self).output_);
     of(self).room_bytes_ -= size;
-    of(self).body_bytes_ += size;
     return 0;
   }
 
@@ -263,14 +260,12 @@ bool http2_session::receive(std::string_view input) {
   return streams_.size() == streams_before + 1 && newest_request_bytes_ == input.size();
 }
 
-std::size_t http2_session::frame(std::size_t up_to_bytes) {
+void http2_session::frame(std::size_t up_to_bytes) {
   room_bytes_ = up_to_bytes;
-  body_bytes_ = 0;
   paused_ = false;
   if (!fault_) {
     check(nghttp2_session_send(session_.get()));
   }
-  return body_bytes_;
 }
 
 void http2_session::respond(const http2_stream& on, int status, std::string_view fields, bool has_body) {

@@ -34,8 +34,8 @@ class http2_session {
 
   /// True if the input was the frames of one new request and nothing else.
   bool receive(std::string_view input);
-  /// Adds frames to the output until it has about that many bytes. Returns how many of them are bodies'.
-  std::size_t frame(std::size_t up_to_bytes);
+  /// Adds frames to the output until it has about that many bytes.
+  void frame(std::size_t up_to_bytes);
   /// That call stopped for lack of room.
   [[nodiscard]] bool has_more() const { return paused_; }
   /// The client's flow control of that stream would let more of it be sent.
@@ -78,7 +78,6 @@ class http2_session {
   std::optional<millis> announced_ms_;    // the goodbye, by the loop's running time
   std::size_t newest_request_bytes_ = 0;  // of its frames, during receive()
   std::size_t room_bytes_ = 0;            // during frame()
-  std::size_t body_bytes_ = 0;            // likewise
   bool paused_ = false;
 };
 

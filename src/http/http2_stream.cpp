@@ -231,12 +231,6 @@ void http2_stream::check_delivery() {
   }
 }
 
-void http2_stream::check_expiry() {
-  if (handled() && !cancelled_) {
-    exchange_.front().check_expiry();
-  }
-}
-
 void http2_stream::sweep(millis now_ms, millis running_ms) {
   waiting_since_ms_ = std::min(waiting_since_ms_, running_ms);  // time that was earned cannot be saved up
   const millis waited_ms = running_ms - waiting_since_ms_;
@@ -276,10 +270,6 @@ bool http2_stream::settle() {
 
 const io::stream& http2_stream::stream() const {
   return connection_->stream();
-}
-
-bool http2_stream::lent() const {
-  return connection_->lent();
 }
 
 bool http2_stream::client_seen_to_go() const {

@@ -71,7 +71,6 @@ class http2_stream final : public transport {
   /// Answers a standby that is still held.
   void dismiss();
   void check_delivery();
-  void check_expiry();
   void sweep(millis now_ms, millis running_ms);
   /// Tells the exchange what has become of the stream. True if it has been given back, and the stream can go.
   bool settle();
@@ -79,7 +78,6 @@ class http2_stream final : public transport {
   // For its exchange. After a call that sends or resets, the stream may be gone.
 
   [[nodiscard]] const io::stream& stream() const override;
-  [[nodiscard]] bool lent() const override;
   [[nodiscard]] std::span<const std::byte> memory() const override {
     return std::as_bytes(std::span(this, 1));
   }

@@ -9,7 +9,6 @@
 #include "http/proxied_callers.h"
 #include "http/server_connection.h"
 #include "io/alpn.h"
-#include "io/hello_workers.h"
 #include "io/listener.h"
 #include "io/syn_filter.h"
 #include "util/assert.h"
@@ -49,12 +48,6 @@ struct http_server::state {
         proxied(owner, context.options.request_timeout_ms, std::bind_front(&state::open, this)),
         sweeper(owner),
         deferral(owner) {
-    if (context.options.write_threads > 1) {
-      context.writers = &writers.emplace(owner, context.options.write_threads);
-      if (tls) {
-        greeters.emplace(owner, context.options.write_threads - 1);
-      }
-    }
     // Accepted sockets inherit these. With the first, the kernel too lets go of what a client does not take.
     io::set_option(listener.fd(), IPPROTO_TCP, TCP_USER_TIMEOUT,
                    static_cast<int>(context.options.write_timeout_ms) * 2);
@@ -102,9 +95,6 @@ struct http_server::state {
     io::tls_session session = tls ? tls->accept() : nullptr;
     if (session && context.options.http2) {
       io::offer_http2(session.get());
-    }
-    if (greeters) {
-      greeters->attach(session.get());
     }
     return session;
   }
@@ -186,8 +176,6 @@ struct http_server::state {
 
   server_context context;
   std::optional<io::tls_server> tls;
-  std::optional<io::hello_workers> greeters;
-  std::optional<write_threads> writers;  // after the context's connections, so that it stops before they go
   io::listener listener;
   proxied_callers proxied;
   std::uint64_t accepted = 0;
@@ -251,10 +239,6 @@ std::uint64_t http_server::callers_ignored() const {
 
 void http_server::limit_backlog(int connections, millis for_ms) {
   state_->listener.limit_backlog(connections, for_ms);
-}
-
-bool http_server::writers_busy() const {
-  return state_->writers && state_->writers->saturated();
 }
 
 congestion::send_window& http_server::window() {

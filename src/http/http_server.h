@@ -48,8 +48,6 @@ struct http_server_options {
   millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KB sent
   millis hold_timeout_ms = 120'000;    // for the handler to respond, or a body's source to go on
   millis write_timeout_ms = 30'000;    // how far a client may fall behind reading 64 KB a second
-  /// Above 1, whole responses that have shared buffers are written by this many threads.
-  std::size_t write_threads = 1;
   /// Above 0, the window's pace never passes this many megabits a second.
   std::uint32_t burst_mbit_s = 0;
   /// HTTPS if both are set. The files are read again when they change.
@@ -108,8 +106,6 @@ class http_server {
   void let_in(double share);
   [[nodiscard]] std::uint64_t callers_ignored() const;
 
-  /// A burst of responses should pause for a millisecond, for the write threads to catch up.
-  [[nodiscard]] bool writers_busy() const;
   /// Every response counts against it. It is for the handler to hold back those that can wait.
   congestion::send_window& window();
   [[nodiscard]] std::uint64_t connections_accepted() const;

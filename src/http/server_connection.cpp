@@ -41,13 +41,6 @@ void server_connection::begin_serving() {
 }
 
 void server_connection::on_ready(std::uint32_t events) {
-  if (lent()) {
-    missed_events_ |= events;
-    return;
-  }
-  if (lend_to_resume(events)) {
-    return;
-  }
   input_seen_ms_.reset();
   if (events != 0 && !std::exchange(is_new_, false)) {
     input_after_ms_ = ready_after_ms();
@@ -199,7 +192,7 @@ void server_connection::close() {
 }
 
 void server_connection::settle() {
-  if (in_on_ready_ || lent_ || phase_ == phase::unused) {
+  if (in_on_ready_ || phase_ == phase::unused) {
     return;
   }
   release_finished();
@@ -324,7 +317,7 @@ void server_connection::sweep(millis now_ms, millis running_ms) {
       return;
     }
   }
-  if (phase_ == phase::unused || lent_) {
+  if (phase_ == phase::unused) {
     return;
   }
   release_finished();

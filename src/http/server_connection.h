@@ -26,7 +26,6 @@
 #include "http/exchange.h"
 #include "http/http_reader.h"
 #include "http/response_head.h"
-#include "http/write_threads.h"
 #include "io/stream.h"
 
 namespace touchline::http {
@@ -44,8 +43,6 @@ class server_connection final : public accepted_connection, public transport {
   void give_up_place() override;
 
   [[nodiscard]] const io::stream& stream() const override { return stream_; }
-  /// The stream's events and time limits are put off until it comes back.
-  [[nodiscard]] bool lent() const override { return lent_; }
   [[nodiscard]] std::span<const std::byte> memory() const override {
     return std::as_bytes(std::span(this, 1));
   }
@@ -59,11 +56,6 @@ class server_connection final : public accepted_connection, public transport {
   /// HTTP/1.1 can withdraw one response only with the whole connection.
   void reset(exchange& /*which*/) override { reset(); }
   void reset_connection() override { reset(); }
-
-  /// For write_threads. The first can run on one of them, and the second runs on the loop.
-  void write(const output& message);
-  void give_back(bool written);
-  void give_back_resumed(bool written) override;
 
  private:
   enum class phase : std::uint8_t {
@@ -124,9 +116,6 @@ class server_connection final : public accepted_connection, public transport {
   void arrive(parcel moved, arrival_tracker arrival, std::string input);
 
   // server_output.cpp
-  [[nodiscard]] bool unwritten(std::uint64_t serial) const override {
-    return serial == writes_ && lent_ && accounted_queued_bytes_ == 0;
-  }
   [[nodiscard]] std::uint64_t wire_bytes() const override { return stream_.wire_bytes(); }
   /// For a client that has finished sending. One that has left answers the response's first byte with a
   /// reset.
@@ -134,8 +123,7 @@ class server_connection final : public accepted_connection, public transport {
   /// Of a response that is about to be written, the part that has not been.
   std::string_view rest_of(std::string_view head);
   void send(const output& message);
-  /// True if a write thread is to fill the socket, which has room again.
-  bool lend_to_resume(std::uint32_t events);
+  void write(const output& message);
   void note_written();
 
   http_reader<true> reader_;

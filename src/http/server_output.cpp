@@ -1,8 +1,6 @@
 // How a server_connection frames and writes what its exchanges send.
 #include <absl/container/inlined_vector.h>
-#include <sys/epoll.h>
 
-#include "http/refusal.h"
 #include "http/server_connection.h"
 #include "util/assert.h"
 
@@ -69,11 +67,6 @@ void server_connection::send(const output& message) {
     server_.window.sending(*this, writes_, bytes, has_content ? current().traffic() : traffic_class::other,
                            current().viewer());
   }
-  if (server_.writers != nullptr && !in_on_ready_ && (!message.tail.empty() || !message.chain.empty())) {
-    begin_loan();
-    server_.writers->submit(*this, message);
-    return;
-  }
   write(message);
   note_written();
 }
@@ -91,41 +84,6 @@ void server_connection::write(const output& message) {
   stream_.write({pieces.data(), pieces.size()});
 }
 
-void server_connection::give_back(bool written) {
-  lent_ = false;
-  const std::uint32_t missed = std::exchange(missed_events_, 0);
-  if (!written) {
-    count_refusal(refusal::unanswered);
-  }
-  if (!written || phase_ == phase::closing) {
-    reset();
-    return;
-  }
-  stream_.notice(missed);
-  note_written();
-}
-
-bool server_connection::lend_to_resume(std::uint32_t events) {
-  if (server_.writers == nullptr || (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != EPOLLOUT ||
-      (phase_ != phase::idle && phase_ != phase::responding) || stream_.queued_bytes() == 0) {
-    return false;
-  }
-  begin_loan();
-  missed_events_ = events & ~std::uint32_t{EPOLLOUT};
-  server_.writers->resume(*this, stream_.queued_bytes());
-  return true;
-}
-
-void server_connection::give_back_resumed(bool written) {
-  lent_ = false;
-  const std::uint32_t missed = std::exchange(missed_events_, 0);
-  if (phase_ == phase::closing) {
-    reset();
-  } else {
-    on_ready(written ? missed : missed | EPOLLOUT);
-  }
-}
-
 void server_connection::note_written() {
   current().written();
   if (current().ended()) {
@@ -140,10 +98,8 @@ void server_connection::note_written() {
 void server_connection::reset() {
   sink_ = nullptr;
   stop_serving();
-  if (!lent_) {
-    stream_.abort();
-    settle();
-  }
+  stream_.abort();
+  settle();
 }
 
 bool server_connection::client_has_left() {

@@ -1,5 +1,5 @@
 // What an exchange needs of what carries it: an HTTP/1.1 connection, or a stream of HTTP/2. Framing, the
-// order of bytes on the socket, the send window and the write threads are the transport's business.
+// order of bytes on the socket and the send window are the transport's business.
 #pragma once
 
 #include <cstddef>
@@ -13,13 +13,24 @@ namespace touchline::http {
 
 class exchange;
 
+/// What one write puts on a connection, in this order.
+struct output {
+  std::string_view prefix;
+  std::string_view body;
+  buffer_chain tail;
+  buffer_chain chain;
+  std::string_view suffix;
+
+  [[nodiscard]] std::size_t size() const {
+    return prefix.size() + body.size() + size_of(tail) + size_of(chain) + suffix.size();
+  }
+};
+
 class transport {
  public:
   virtual ~transport() = default;
 
   [[nodiscard]] virtual const io::stream& stream() const = 0;
-  /// Another thread has the stream, and only its descriptor may be used.
-  [[nodiscard]] virtual bool lent() const = 0;
   /// What a response will touch, for prefetching.
   [[nodiscard]] virtual std::span<const std::byte> memory() const = 0;
 

@@ -52,7 +52,7 @@ stream::detached& stream::detached::operator=(detached&& other) noexcept = defau
 stream::detached::~detached() = default;
 
 stream::detached stream::detach() {
-  TOUCHLINE_ASSERT(is_open() && !status_.tls_lent);
+  TOUCHLINE_ASSERT(is_open());
   events_.remove(fd(), owner_);
   detached connection;
   connection.socket_ = std::move(socket_);

@@ -84,9 +84,7 @@ class stream {
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
   [[nodiscard]] bool connected() const { return status_.connected; }
   /// Whether read() is worth calling.
-  [[nodiscard]] bool has_input() const {
-    return !status_.ended && !status_.tls_lent && (status_.readable || status_.tls_unread);
-  }
+  [[nodiscard]] bool has_input() const { return !status_.ended && (status_.readable || status_.tls_unread); }
   /// All input has been read, and there will be no more.
   [[nodiscard]] bool ended() const { return status_.ended; }
   /// The peer itself ended the input. Over TLS only close_notify shows that, since anyone can end the TCP.
@@ -128,7 +126,6 @@ class stream {
     bool readable = false;
     bool writable = false;
     bool tls_unread = false;  // the TLS layer may hold input that the socket no longer does
-    bool tls_lent = false;    // another thread is answering the hello, and the owner will be revisited
     bool hung_up = false;     // the end of the input is in the socket, so a short read has not drained it
     bool reset = false;
     bool ended = false;

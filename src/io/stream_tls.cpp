@@ -86,10 +86,6 @@ const BIO_METHOD* stream::tls_layer::socket_method() {
 
 stream::tls_layer::tls_layer(stream& owner, tls_session session)
     : owner_(&owner), session_(std::move(session)) {
-  attach_socket();
-}
-
-void stream::tls_layer::attach_socket() {
   BIO* bio = BIO_new(socket_method());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
@@ -128,9 +124,6 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
 bool stream::tls_layer::shake_hands() {
   owner_->status_.tls_unread = false;
   charged_class() = util::priority::handshakes;
-  if (lend_for_hello()) {
-    return false;
-  }
   ERR_clear_error();  // or another caller's old error would be taken for ours
   if (const int result = advance_handshake(session_.get()); result != 1) {
     if (SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) {
@@ -150,40 +143,6 @@ bool stream::tls_layer::shake_hands() {
   }
   encrypt_batch();  // so that a client's first request shares a packet with its Finished
   return true;
-}
-
-bool stream::tls_layer::lend_for_hello() {
-  hello_workers* workers = awaits_client_hello() ? hello_workers::of(session_.get()) : nullptr;
-  if (workers == nullptr || !workers->have_room()) {
-    return false;
-  }
-  read_ahead();
-  if (unread_.empty()) {
-    return false;
-  }
-  lender_ = std::make_shared<tls_layer*>(this);
-  owner_->status_.tls_lent = true;
-  workers->answer({std::move(session_), std::exchange(unread_, {})},
-                  [lender = std::weak_ptr(lender_)](lent_session& lent) {
-                    if (const std::shared_ptr<tls_layer*> layer = lender.lock()) {
-                      (*layer)->take_back(lent);
-                    }
-                  });
-  return true;
-}
-
-void stream::tls_layer::take_back(lent_session& lent) {
-  lender_.reset();
-  owner_->status_.tls_lent = false;
-  session_ = std::move(lent.session);
-  attach_socket();
-  unread_ = std::move(lent.input);
-  owner_->wire_.append(lent.output);
-  if (lent.failed) {
-    fail(lent.error);
-  }
-  owner_->flush();  // in the owner's turn it would wait longer, and be timed as a viewer's work
-  owner_->revisit();
 }
 
 std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
@@ -273,10 +232,7 @@ void stream::tls_layer::release_buffers() {
 }
 
 void stream::tls_layer::fail() {
-  fail(ERR_peek_last_error());
-}
-
-void stream::tls_layer::fail(unsigned long error) {
+  const unsigned long error = ERR_peek_last_error();
   const int code = ERR_GET_REASON(error);
   peer_is_plain_text_ =
       awaits_client_hello() && (code == SSL_R_HTTP_REQUEST || code == SSL_R_WRONG_VERSION_NUMBER);

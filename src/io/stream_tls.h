@@ -6,7 +6,6 @@
 
 #include <openssl/bio.h>
 
-#include "io/hello_workers.h"
 #include "io/stream.h"
 #include "io/tls_handover.h"
 
@@ -48,11 +47,7 @@ class stream::tls_layer {
   static const BIO_METHOD* socket_method();
   std::size_t feed_openssl(std::span<char> into);
   void read_ahead();
-  void attach_socket();
   bool shake_hands();
-  /// False if the loop is to read the hello itself.
-  bool lend_for_hello();
-  void take_back(lent_session& lent);
   std::size_t read_records(std::span<char> buffer);
   void take_ticket(std::string_view message);
   void forget_outdated_secrets();
@@ -62,7 +57,6 @@ class stream::tls_layer {
   std::size_t encrypt(std::string_view bytes);
   void release_buffers();
   void fail();
-  void fail(unsigned long error);
 
   stream* owner_;
   std::unique_ptr<record_layer> records_;
@@ -72,9 +66,8 @@ class stream::tls_layer {
   bool established_ = false;
   bool ticket_due_ = true;
   bool peer_is_plain_text_ = false;
-  tls_session session_;                 // beside `records_`, only until its one ticket or a key update
-  std::string unread_;                  // received during the handshake
-  std::shared_ptr<tls_layer*> lender_;  // while hello_workers have the session
+  tls_session session_;  // beside `records_`, only until its one ticket or a key update
+  std::string unread_;   // received during the handshake
 };
 
 }  // namespace touchline::io

@@ -148,17 +148,6 @@ TEST(room, short_queues_behind_an_edges_own_pace_say_nothing_of_its_link) {
   EXPECT_EQ(machine.core.load().limit(), 30);
 }
 
-TEST(room, plain_segments_save_nothing_while_the_loop_mostly_waits_for_its_write_threads) {
-  three_links net;
-  edge::processor_budget budget(net.edges[0], net.edges[0].core.context().viewers);
-  for (const millis waited_ms : {900, 0}) {
-    budget.wrote(1, 1, 1);
-    budget.waited_for_writers(waited_ms);
-    budget.end_period(200);
-    EXPECT_EQ(budget.plain_saves_time(), waited_ms == 0);
-  }
-}
-
 TEST(room, a_cdn_lifts_the_limit_only_for_those_who_can_use_it) {
   three_links net;
   edge::load_controller& load = net.edges[0].core.load();

@@ -317,7 +317,6 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
   void let_in(double share) override { door_share = share; }
   [[nodiscard]] std::uint64_t callers_ignored() const override { return ignored_; }
-  [[nodiscard]] bool writers_busy() const override { return false; }
   congestion::send_window& window() override { return window_; }
   [[nodiscard]] millis accept_wait_ms() const override {
     return accepts_.unread.empty() ? 0 : host.now_ms() - backlogged_since_ms_;

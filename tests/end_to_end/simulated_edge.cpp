@@ -58,7 +58,6 @@ class whole_edge final : public simulated_node, edge::viewer_link {
   void limit_backlog(int /*connections*/, millis /*for_ms*/) override {}
   void let_in(double /*share*/) override {}
   [[nodiscard]] std::uint64_t callers_ignored() const override { return 0; }
-  [[nodiscard]] bool writers_busy() const override { return false; }
   congestion::send_window& window() override { return window_; }
   [[nodiscard]] millis accept_wait_ms() const override { return 0; }
   [[nodiscard]] edge::link_rates rates() const override { return {}; }

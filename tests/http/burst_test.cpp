@@ -1,5 +1,4 @@
 #include <deque>
-#include <thread>
 
 #include "http/server_fixture.h"
 #include "io/memory_files.h"
@@ -46,8 +45,8 @@ struct Burst : server_fixture {
   std::size_t wrong = 0;
 };
 
-TEST_F(Burst, WriteThreadsGiveEveryViewerItsOwnAnswer) {
-  start({.write_threads = 4});
+TEST_F(Burst, EveryViewerGetsItsOwnAnswer) {
+  start();
   add_viewers(150);
   for (const std::size_t size : {4096, 300'000, 1, 4096}) {
     ASSERT_TRUE(holds(150));
@@ -57,17 +56,6 @@ TEST_F(Burst, WriteThreadsGiveEveryViewerItsOwnAnswer) {
   ASSERT_TRUE(holds(150));
   EXPECT_EQ(right, 600);
   EXPECT_EQ(wrong, 0);
-}
-
-TEST_F(Burst, AnAnswerThatWaitedThroughAFreezeIsNeverSent) {
-  start({.write_threads = 2});
-  add_viewers(3);
-  ASSERT_TRUE(holds(3));
-  tail = share("stale");
-  answer_all();
-  std::this_thread::sleep_for(std::chrono::milliseconds(450));
-  ASSERT_TRUE(run_until(events, [&] { return right + wrong == 3; }));
-  EXPECT_EQ(right, 0);
 }
 
 TEST_F(Burst, TheWindowIsShutUntilTheLinkHasCarriedItsAnswers) {

@@ -139,13 +139,11 @@ struct http2_fixture : https_fixture {
     serve();
   }
   void serve(http_server_options options = {}) {
-    options.write_threads = write_threads();
     options.certificate_file = certificate_file;
     options.key_file = key_file;
     options.http2 = true;
     start(std::move(options));
   }
-  [[nodiscard]] virtual std::size_t write_threads() const { return 1; }
 
   /// The handler's end of it is the last of `held`.
   int hold(http2_client& client, const std::string& path = "/v1/hold") {

@@ -17,8 +17,6 @@ struct call {
 };
 
 struct http2_shuffle : http2_fixture, ::testing::WithParamInterface<unsigned> {
-  [[nodiscard]] std::size_t write_threads() const override { return 1 + (GetParam() % 2); }
-
   shared_bytes next_bytes(call& of) {
     const std::size_t size = std::array<std::size_t, 5>{0, 10, 16'384, 50'000, 700'000}.at(random() % 5);
     shared_bytes bytes = share(large->substr(random() % 1000, size));
@@ -87,12 +85,9 @@ TEST_P(http2_shuffle, streams_keep_apart) {
   }
 }
 
-struct http2_with_write_threads : http2_fixture {
-  [[nodiscard]] std::size_t write_threads() const override { return 2; }
-};
+using http2_writing = http2_fixture;
 
-// ThreadSanitizer judges this one too: the question comes on every turn while a thread has the socket.
-TEST_F(http2_with_write_threads, a_handler_may_ask_after_its_client_while_another_stream_is_written) {
+TEST_F(http2_writing, a_handler_may_ask_after_its_client_while_another_stream_is_written) {
   http2_client client(events, address);
   hold(client);
   const response_handle waiting = held.back();

@@ -1,4 +1,4 @@
-// Several exchanges on one connection of HTTP/2, with and without write threads.
+// Several exchanges on one connection of HTTP/2.
 #include "http/http2_client.h"
 
 namespace touchline::http {
@@ -8,16 +8,13 @@ using ::testing::Contains;
 using ::testing::Key;
 using ::testing::Pair;
 
-struct http2 : http2_fixture, ::testing::WithParamInterface<std::size_t> {
-  [[nodiscard]] std::size_t write_threads() const override { return GetParam(); }
+struct http2 : http2_fixture {
   std::function<millis()> in_ms(millis span_ms) {
     return [at_ms = events.now_ms() + span_ms] { return at_ms; };
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(threads, http2, ::testing::Values(1, 3));
-
-TEST_P(http2, answers_with_the_same_fields_and_bodies_as_http_1) {
+TEST_F(http2, answers_with_the_same_fields_and_bodies_as_http_1) {
   http2_client client(events, address);
   const auto& echo = client.get("/v1/a?b");
   EXPECT_EQ(echo.body, "</v1/a|>");
@@ -39,7 +36,7 @@ TEST_P(http2, answers_with_the_same_fields_and_bodies_as_http_1) {
   EXPECT_EQ(client.await(put).body, "</p|one two>");
 }
 
-TEST_P(http2, a_client_that_does_not_ask_for_it_gets_http_1) {
+TEST_F(http2, a_client_that_does_not_ask_for_it_gets_http_1) {
   for (const std::string_view offer : {"", "\10http/1.1", "\3foo"}) {
     tls_client client(events, address);
     client.offer(offer);
@@ -48,7 +45,7 @@ TEST_P(http2, a_client_that_does_not_ask_for_it_gets_http_1) {
   EXPECT_EQ(bodies.size(), 3);
 }
 
-TEST_P(http2, a_held_request_holds_up_no_other) {
+TEST_F(http2, a_held_request_holds_up_no_other) {
   http2_client client(events, address);
   const int reload = hold(client, "/v1/long-poll");
   EXPECT_EQ(client.get("/b").body, "</b|>");
@@ -56,7 +53,7 @@ TEST_P(http2, a_held_request_holds_up_no_other) {
   EXPECT_EQ(client.await(reload).body, "late");
 }
 
-TEST_P(http2, sound_and_playlists_pass_video_which_leaves_in_order) {
+TEST_F(http2, sound_and_playlists_pass_video_which_leaves_in_order) {
   http2_client client(events, address);
   const std::array ids{hold(client), hold(client), hold(client), hold(client)};
   held[0].respond({.tail = large, .traffic = traffic_class::video});
@@ -72,7 +69,7 @@ TEST_P(http2, sound_and_playlists_pass_video_which_leaves_in_order) {
   EXPECT_TRUE(client.await(ids[1]).body == *large);
 }
 
-TEST_P(http2, a_body_that_needs_window_updates_goes_on_in_a_burst_but_requests_wait) {
+TEST_F(http2, a_body_that_needs_window_updates_goes_on_in_a_burst_but_requests_wait) {
   http2_client client(events, address, 65'535);
   const int video = hold(client);
   server->defer_reading(60'000);
@@ -84,7 +81,7 @@ TEST_P(http2, a_body_that_needs_window_updates_goes_on_in_a_burst_but_requests_w
   EXPECT_EQ(client.await(next).body, "</next|>");
 }
 
-TEST_P(http2, a_body_is_streamed_piece_by_piece_beside_other_answers) {
+TEST_F(http2, a_body_is_streamed_piece_by_piece_beside_other_answers) {
   http2_client client(events, address);
   const int id = hold(client);
   const auto source = std::make_shared<manual_source>();
@@ -101,7 +98,7 @@ TEST_P(http2, a_body_is_streamed_piece_by_piece_beside_other_answers) {
   EXPECT_EQ(source->stops, 0);
 }
 
-TEST_P(http2, either_side_can_break_off_one_body) {
+TEST_F(http2, either_side_can_break_off_one_body) {
   http2_client client(events, address);
   const std::array ids{hold(client), hold(client), hold(client)};
   const std::array sources{std::make_shared<manual_source>(), std::make_shared<manual_source>(),
@@ -120,7 +117,7 @@ TEST_P(http2, either_side_can_break_off_one_body) {
   EXPECT_EQ(sources[0]->stops, 0);
 }
 
-TEST_P(http2, delivery_is_reported_for_each_stream) {
+TEST_F(http2, delivery_is_reported_for_each_stream) {
   http2_client client(events, address);
   const std::array ids{hold(client), hold(client)};
   std::array<int, 2> reports{};
@@ -132,7 +129,7 @@ TEST_P(http2, delivery_is_reported_for_each_stream) {
   EXPECT_TRUE(run_until(events, [&] { return reports == std::array{1, 1}; }));
 }
 
-TEST_P(http2, a_response_that_its_client_cancelled_on_the_way_is_not_delivered) {
+TEST_F(http2, a_response_that_its_client_cancelled_on_the_way_is_not_delivered) {
   http2_client client(events, address);
   client.get("/a");
   const int id = hold(client);
@@ -150,7 +147,7 @@ TEST_P(http2, a_response_that_its_client_cancelled_on_the_way_is_not_delivered) 
   EXPECT_EQ(reports, 0);
 }
 
-TEST_P(http2, a_response_that_is_cancelled_after_its_last_byte_has_been_delivered) {
+TEST_F(http2, a_response_that_is_cancelled_after_its_last_byte_has_been_delivered) {
   http2_client client(events, address);
   int reports = 0;
   for (int round = 1; round <= 5; ++round) {
@@ -163,7 +160,7 @@ TEST_P(http2, a_response_that_is_cancelled_after_its_last_byte_has_been_delivere
   }
 }
 
-TEST_P(http2, a_response_that_expires_before_its_end_is_written_takes_only_its_stream) {
+TEST_F(http2, a_response_that_expires_before_its_end_is_written_takes_only_its_stream) {
   // A wider one would fill loopback's receive window, and a reader that sets the pace is let off.
   http2_client client(events, address, 10'000);
   const std::array ids{hold(client), hold(client)};
@@ -177,7 +174,7 @@ TEST_P(http2, a_response_that_expires_before_its_end_is_written_takes_only_its_s
   EXPECT_EQ(client.await(ids[1]).body, "fresh");
 }
 
-TEST_P(http2, one_that_expires_in_the_kernel_takes_the_connection_and_never_arrives) {
+TEST_F(http2, one_that_expires_in_the_kernel_takes_the_connection_and_never_arrives) {
   http2_client client(events, address);
   hold(client);
   hold(client);
@@ -189,7 +186,7 @@ TEST_P(http2, one_that_expires_in_the_kernel_takes_the_connection_and_never_arri
   EXPECT_TRUE(client.is_dropped());
 }
 
-TEST_P(http2, a_piece_in_the_kernel_still_expires_after_its_stream_was_reset) {
+TEST_F(http2, a_piece_in_the_kernel_still_expires_after_its_stream_was_reset) {
   http2_client client(events, address);
   hold(client);
   hold(client);
@@ -201,7 +198,7 @@ TEST_P(http2, a_piece_in_the_kernel_still_expires_after_its_stream_was_reset) {
   });
 }
 
-TEST_P(http2, a_write_is_seen_to_be_given_up_before_the_loop_has_read_that) {
+TEST_F(http2, a_write_is_seen_to_be_given_up_before_the_loop_has_read_that) {
   http2_client client(events, address);
   const int put = client.ask("/v1/hold", "PUT");
   client.send_body(put, "choice");
@@ -214,7 +211,7 @@ TEST_P(http2, a_write_is_seen_to_be_given_up_before_the_loop_has_read_that) {
   EXPECT_TRUE(held[0].client_gone());
 }
 
-TEST_P(http2, later_frames_do_not_make_a_request_that_lay_unread_look_new) {
+TEST_F(http2, later_frames_do_not_make_a_request_that_lay_unread_look_new) {
   http2_client client(events, address);
   client.get("/a");
   server->defer_reading(60'000);
@@ -226,7 +223,7 @@ TEST_P(http2, later_frames_do_not_make_a_request_that_lay_unread_look_new) {
   EXPECT_GE(held[0].age_ms(), 290);
 }
 
-TEST_P(http2, the_send_window_follows_video_to_its_end) {
+TEST_F(http2, the_send_window_follows_video_to_its_end) {
   http2_client client(events, address);
   const int id = hold(client);
   held[0].respond({.tail = large, .traffic = traffic_class::video});
@@ -236,7 +233,7 @@ TEST_P(http2, the_send_window_follows_video_to_its_end) {
   EXPECT_TRUE(run_until(events, [&] { return server->window().downloads().unacknowledged_bytes == 0; }));
 }
 
-TEST_P(http2, a_client_that_keeps_its_window_shut_is_not_taken_for_a_full_link) {
+TEST_F(http2, a_client_that_keeps_its_window_shut_is_not_taken_for_a_full_link) {
   http2_client client(events, address, 0);
   hold(client);
   held[0].respond({.tail = large, .traffic = traffic_class::video});
@@ -245,7 +242,7 @@ TEST_P(http2, a_client_that_keeps_its_window_shut_is_not_taken_for_a_full_link) 
   EXPECT_TRUE(server->window().is_open());
 }
 
-TEST_P(http2, a_client_that_is_sent_away_still_gets_all_that_it_has_asked_for) {
+TEST_F(http2, a_client_that_is_sent_away_still_gets_all_that_it_has_asked_for) {
   http2_client client(events, address, 1 << 20);
   const std::array ids{hold(client), hold(client)};
   held[0].respond({.headers = "Connection: close\r\n", .body = "move"});
@@ -256,7 +253,7 @@ TEST_P(http2, a_client_that_is_sent_away_still_gets_all_that_it_has_asked_for) {
   EXPECT_TRUE(client.is_dropped());
 }
 
-TEST_P(http2, a_request_that_crosses_the_goodbye_is_answered) {
+TEST_F(http2, a_request_that_crosses_the_goodbye_is_answered) {
   http2_client client(events, address);
   const int first = hold(client);
   held[0].respond({.headers = "Connection: close\r\n", .body = "move"});
@@ -269,7 +266,7 @@ TEST_P(http2, a_request_that_crosses_the_goodbye_is_answered) {
   EXPECT_TRUE(client.is_dropped());
 }
 
-TEST_P(http2, only_a_connection_that_has_nothing_but_a_standby_gives_up_its_place) {
+TEST_F(http2, only_a_connection_that_has_nothing_but_a_standby_gives_up_its_place) {
   serve({.max_connections = 2});
   http2_client spare(events, address);
   const int standby = hold(spare, "/v1/held-standby");

@@ -177,8 +177,8 @@ TEST_P(HttpsRecords, AForgedRecordIsAnsweredByItsAlertAndReachesNoHandler) {
   EXPECT_TRUE(bodies.empty());
 }
 
-TEST_P(HttpsRecords, WriteThreadsSealForEachConnection) {
-  start({.write_threads = 3, .certificate_file = certificate_file, .key_file = key_file});
+TEST_P(HttpsRecords, ASharedBufferIsSealedForEachConnection) {
+  start({.certificate_file = certificate_file, .key_file = key_file});
   std::deque<relayed_client> clients;
   for (int count = 0; count < 8; ++count) {
     relayed_client& client = clients.emplace_back(events, address, GetParam());

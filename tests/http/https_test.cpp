@@ -190,52 +190,25 @@ TEST_F(Https, AClientThatLeavesBeforeItsHandshakeCostsOnlyItsConnection) {
   EXPECT_TRUE(tls_client(events, address).get());
 }
 
-class HttpsOnThreads : public https_fixture {
- protected:
-  void SetUp() override {
-    https_fixture::SetUp();
-    start({.write_threads = 3, .certificate_file = certificate_file, .key_file = key_file});
-  }
-  static double answered_off_loop() {
-    return util::counter("touchline_handshakes_off_loop_total", "").Value();
-  }
-};
-
-TEST_F(HttpsOnThreads, ACrowdsHellosAreAnsweredThereAndSessionsResume) {
+TEST_F(Https, ACrowdsHellosAreAnsweredAndSessionsResume) {
   tls_client first(events, address);
   ASSERT_TRUE(first.get());
-  const double before = answered_off_loop();
   std::deque<tls_client> crowd;
   for (int i = 0; i < 100; ++i) {
     crowd.emplace_back(events, address).send_hello();
   }
   EXPECT_TRUE(std::ranges::all_of(crowd, &tls_client::get));
-  EXPECT_GT(answered_off_loop(), before);
   tls_client again(events, address);
   again.resume(first);
   ASSERT_TRUE(again.get());
   EXPECT_TRUE(again.resumed());
 }
 
-TEST_F(HttpsOnThreads, WhatIsNoHelloIsRefusedAsOnTheLoop) {
+TEST_F(Https, WhatIsNoHelloIsRefused) {
   http_connection plain(events, "http://" + address);
   EXPECT_EQ(ask(plain, {.target = "/a"}).status, 400);
   auto garbled = client_that_sent(std::string("\x16\x03\x01\x00\x08\x01\x00\x00\x04garb", 13));
   EXPECT_TRUE(run_until(events, [&] { return garbled.drain(); }, 5000));
-}
-
-TEST_F(HttpsOnThreads, AClientOrTheServerMayGoWhileAHelloIsThere) {
-  for (int round = 0; round < 40; ++round) {
-    tls_client leaving(events, address);
-    leaving.send_hello();
-    for (const double before = answered_off_loop(); answered_off_loop() == before;) {
-      harness::run_for(events, 0);
-    }
-    if (round % 2 == 0) {
-      start({.write_threads = 3, .certificate_file = certificate_file, .key_file = key_file});
-    }
-  }
-  EXPECT_TRUE(tls_client(events, address).get());
 }
 
 TEST_F(Https, TheWaitOfNewCallersIncludesThatOfHellosWhoseConnectionsHaveBeenAccepted) {

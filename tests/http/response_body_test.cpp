@@ -35,14 +35,12 @@ TEST_F(ResponseBody, MayBeAChainOfAnyLength) {
   for (std::size_t i = 0; i < 100; ++i) {
     expected += *parts.emplace_back(share(large->substr(i, i * 1000)));
   }
-  for (const std::size_t threads : {1, 2}) {
-    start({.write_threads = threads});
-    auto client = held_client("GET /v1/hold HTTP/1.0");
-    held.at(0).respond({.body = "one", .chain = parts});
-    const std::string sent = client.receive_all();
-    EXPECT_TRUE(sent.ends_with("\r\n\r\n" + expected));
-    EXPECT_NE(sent.find(fmt::format("Content-Length: {}\r\n", expected.size())), std::string::npos);
-  }
+  start();
+  auto client = held_client("GET /v1/hold HTTP/1.0");
+  held.at(0).respond({.body = "one", .chain = parts});
+  const std::string sent = client.receive_all();
+  EXPECT_TRUE(sent.ends_with("\r\n\r\n" + expected));
+  EXPECT_NE(sent.find(fmt::format("Content-Length: {}\r\n", expected.size())), std::string::npos);
 }
 
 TEST_F(ResponseBody, ThatOnlyTheKernelHoldsIsStillReportedAsUnsent) {

@@ -123,8 +123,8 @@ TEST_F(streamed_framing, a_stale_writer_cannot_reach_a_later_response) {
   EXPECT_THAT(client.receive_until("fresh"), HasSubstr("Touchline-Acked\r\n\r\n5\r\nfresh"));
 }
 
-/// Over TLS or not, and with so many write threads.
-struct streamed_body : https_fixture, ::testing::WithParamInterface<std::tuple<bool, int>> {
+/// Over TLS or not.
+struct streamed_body : https_fixture, ::testing::WithParamInterface<bool> {
   struct download {
     download(io::loop& events, const std::string& origin, const http_client_options& options)
         : client(events, origin, options) {}
@@ -137,11 +137,9 @@ struct streamed_body : https_fixture, ::testing::WithParamInterface<std::tuple<b
   };
 
   void SetUp() override {
-    const auto [secure, threads] = GetParam();
+    const bool secure = GetParam();
     write_self_signed(certificate_file, key_file);
-    start({.write_threads = static_cast<std::size_t>(threads),
-           .certificate_file = secure ? certificate_file : "",
-           .key_file = secure ? key_file : ""});
+    start({.certificate_file = secure ? certificate_file : "", .key_file = secure ? key_file : ""});
     origin = fmt::format("{}://localhost:{}", secure ? "https" : "http", server->port());
     trust.tls = make_tls_client(certificate_file);
   }
@@ -274,8 +272,7 @@ TEST_P(streamed_body, a_client_may_be_destroyed_by_the_handler_of_a_piece) {
   EXPECT_TRUE(run_until(events, [&] { return content_type == "video/mp4"; }));
 }
 
-INSTANTIATE_TEST_SUITE_P(each_path, streamed_body,
-                         ::testing::Combine(::testing::Bool(), ::testing::Values(1, 3)));
+INSTANTIATE_TEST_SUITE_P(each_path, streamed_body, ::testing::Bool());
 
 }  // namespace
 }  // namespace touchline::http

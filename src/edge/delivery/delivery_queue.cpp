@@ -139,7 +139,7 @@ bool delivery_queue::can_write(lane from) {
   const bool window_open = (from == lane::expired && link_.window().has_room_for_head()) ||
                            link_.window().is_open(from == lane::resident ? head_start_ms() : 0);
   waiting_for_link_ = waiting_for_link_ || !window_open;
-  held_back_ = !window_open || link_.writers_busy();
+  held_back_ = !window_open;
   return !held_back_;
 }
 
@@ -153,9 +153,6 @@ void delivery_queue::wake() {
 }
 
 void delivery_queue::write_urgent() {
-  if (std::exchange(waiting_for_writers_, false)) {
-    load_.waited_for_writers(clock_.running_ms() - counted_until_ms_);
-  }
   if (std::exchange(held_back_, false)) {
     counted_until_ms_ = clock_.running_ms();
     counted_processor_ms_ = link_.processor_ms();
@@ -169,7 +166,6 @@ void delivery_queue::write_urgent() {
   const double from_processor_ms = std::exchange(counted_processor_ms_, link_.processor_ms());
   load_.wrote(written, counted_until_ms_ - from_ms, counted_processor_ms_ - from_processor_ms);
   if (has_urgent()) {
-    waiting_for_writers_ = held_back_ && link_.writers_busy();
     urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
   } else {
     waiting_for_link_ = false;

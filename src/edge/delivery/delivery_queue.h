@@ -92,7 +92,7 @@ class delivery_queue {
   [[nodiscard]] bool has_urgent() const;
   /// How long before its turn on the link the next resident may begin.
   [[nodiscard]] millis head_start_ms() const;
-  /// The write threads and the send window can take another response from that lane.
+  /// The send window can take another response from that lane.
   bool can_write(lane from);
   void wake();
   void write_urgent();
@@ -123,7 +123,6 @@ class delivery_queue {
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
   double counted_processor_ms_ = 0;
   bool held_back_ = false;
-  bool waiting_for_writers_ = false;
   bool waiting_for_link_ = false;  // at some time since the urgent lanes were empty
   std::optional<millis> deferring_since_ms_;
 };

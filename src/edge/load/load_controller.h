@@ -42,7 +42,6 @@ class load_controller {
   void burst_began();
   /// The delivery queue had work for that long, and wrote that many responses.
   void wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms);
-  void waited_for_writers(millis elapsed_ms) { processor_.waited_for_writers(elapsed_ms); }
   /// A viewer has been sent the last of a segment's video. One who was waiting for it at the live edge has a
   /// `wait_ms`.
   void segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain);

@@ -91,17 +91,16 @@ void processor_budget::end_period(double compositing_ms) {
   if (besides_ms >= remembered_ms) {
     besides_writing_ = {besides_ms, viewers};
   }
-  // Plain segments would not shorten the wait for the write threads either.
-  plain_saves_time_ = std::max(besides_ms, remembered_ms) > writing_ms + seen.writers_ms;
+  plain_saves_time_ = std::max(besides_ms, remembered_ms) > writing_ms;
   if (viewers < min_viewers_timed) {
     viewers_alone_ = viewers_with_peers_ = {};
     return;
   }
   if (seen.segments > viewers / 2) {
-    segments_.add(own.elapsed_ms + seen.writers_ms, seen.segments, kept_a_period);
+    segments_.add(own.elapsed_ms, seen.segments, kept_a_period);
   }
-  viewers_alone_.add(own.elapsed_ms + seen.writers_ms, viewers, kept_a_period);
-  viewers_with_peers_.add((own.elapsed_ms * with_peers) + seen.writers_ms, viewers, kept_a_period);
+  viewers_alone_.add(own.elapsed_ms, viewers, kept_a_period);
+  viewers_with_peers_.add((own.elapsed_ms * with_peers), viewers, kept_a_period);
 }
 
 /// Writes show a change within a burst.

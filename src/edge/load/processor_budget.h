@@ -26,7 +26,6 @@ class processor_budget {
   void burst_began() { writes_.begin_burst(viewers_.watching()); }
   /// That many responses took that long, and that much of it on a processor.
   void wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms);
-  void waited_for_writers(millis elapsed_ms) { period_.writers_ms += static_cast<double>(elapsed_ms); }
   void segment_sent(millis duration_ms, bool plain);
   /// Other threads composited for that long in it.
   void end_period(double compositing_ms);
@@ -58,7 +57,6 @@ class processor_budget {
   struct period {
     double responses = 0;
     double processor_ms = 0;
-    double writers_ms = 0;
     double segments = 0;
     double video_ms = 0;
     bool some_plain = false;

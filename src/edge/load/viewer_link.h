@@ -13,7 +13,7 @@ struct link_rates {
   double card_mbit_s = 0;  // its share of the network card, which says nothing of the path beyond
 };
 
-/// The first seven functions are those of http::http_server.
+/// The first six functions are those of http::http_server.
 class viewer_link {
  public:
   virtual ~viewer_link() = default;
@@ -22,7 +22,6 @@ class viewer_link {
   virtual void limit_backlog(int connections, millis for_ms) = 0;
   virtual void let_in(double share) = 0;
   [[nodiscard]] virtual std::uint64_t callers_ignored() const = 0;
-  [[nodiscard]] virtual bool writers_busy() const = 0;
   virtual congestion::send_window& window() = 0;
   [[nodiscard]] virtual millis accept_wait_ms() const = 0;
   [[nodiscard]] virtual link_rates rates() const = 0;
