@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <algorithm>
+#include <fstream>
 #include <system_error>
 
 namespace touchline::util {
@@ -18,6 +20,26 @@ std::vector<int> allowed_cores() {
     }
   }
   return cores;
+}
+
+std::optional<double> core_quota(const std::filesystem::path& membership, const std::filesystem::path& groups) {
+  constexpr std::string_view unified = "0::/";
+  std::ifstream lines(membership);
+  std::string line;
+  while (std::getline(lines, line) && !line.starts_with(unified)) {
+  }
+  std::optional<double> least;
+  for (std::filesystem::path group = line.starts_with(unified) ? line.substr(unified.size()) : "";;
+       group = group.parent_path()) {
+    double quota_us = 0;
+    double period_us = 0;
+    if (std::ifstream(groups / group / "cpu.max") >> quota_us >> period_us) {  // "max" is no number
+      least = std::min(least.value_or(quota_us / period_us), quota_us / period_us);
+    }
+    if (!group.has_relative_path()) {
+      return least;
+    }
+  }
 }
 
 void keep_to_cores(std::span<const int> cores) {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <array>
 #include <span>
 
@@ -210,7 +211,8 @@ std::string host_and_port(std::string_view host, std::uint16_t port) {
 }
 
 std::uint32_t usable_cores() {
-  return util::allowed_cores().size();
+  const auto allowed = static_cast<double>(util::allowed_cores().size());
+  return static_cast<std::uint32_t>(std::ceil(std::min(allowed, util::core_quota().value_or(allowed))));
 }
 
 std::string settings_file::resolve(const std::string& maybe_relative) const {

@@ -125,7 +125,7 @@ struct node_settings {
   bool emulate_distance = false;  // delay messages between sites by half their round trip
 };
 
-/// Those that this process may run on.
+/// Those that this process may run on, and no more than its control group has time for.
 std::uint32_t usable_cores();
 
 /// Throws std::runtime_error, naming the line and the cause. The node's `data_dir` is a folder of its name in
