@@ -179,7 +179,7 @@ util::priority_set loop::state::ready_classes() const {
 }
 
 millis loop::state::time_to_wait_ms(millis now_ms) const {
-  millis until_ms = peers.first_queued_ms(priority::peers) ? now_ms : now_ms + max_wait_ms;
+  millis until_ms = wakeup_ready.raised || peers.first_queued_ms(priority::peers) ? now_ms : now_ms + max_wait_ms;
   for (std::size_t index = 0; index < util::priority_count; ++index) {
     if (const auto level = static_cast<priority>(index); !is_paused(level)) {
       until_ms = std::min(until_ms, first_due_ms(level));
@@ -340,13 +340,13 @@ void loop::stop() {
 }
 
 void loop::post(task work) {
-  if (state_->running_on.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
-    state_->wakeup_ready.raised =
-        true;  // so what a peer's message brings is known before the next client's turn
+  const bool from_itself = state_->running_on.load(std::memory_order_relaxed) == std::this_thread::get_id();
+  if (from_itself) {  // so what a peer's message brings is known before the next client's turn
+    state_->wakeup_ready.raised = true;
   }
   std::unique_lock lock(state_->posted_mutex);
   state_->posted.push_back(std::move(work));
-  if (state_->posted.size() == 1) {
+  if (state_->posted.size() == 1 && !from_itself) {
     lock.unlock();
     eventfd_write(state_->wakeup.get(), 1);
   }
