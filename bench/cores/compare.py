@@ -29,8 +29,18 @@ SERVERS: dict[str, Callable[[Stage], AbstractContextManager[Server]]] = {
 }
 OWN = ("edge", "edges")
 MOST_VIEWERS = 18_000  # for a process that may open 20,000 files
-HEADINGS = ("burst ms", "worst ms", "CPU us", "busiest us", "delivered", "joins/s", "errors", "MiB")
-DIGITS = (0, 0, 1, 1, 3, 0, 0, 0)
+HEADINGS = (
+    "burst ms",
+    "worst ms",
+    "CPU us",
+    "busiest us",
+    "shared us",
+    "delivered",
+    "joins/s",
+    "errors",
+    "MiB",
+)
+DIGITS = (0, 0, 1, 1, 1, 3, 0, 0, 0)
 
 
 @dataclass

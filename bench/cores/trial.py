@@ -3,8 +3,9 @@
 import json
 import statistics
 import subprocess
+import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,6 +28,7 @@ class Figures:
     worst_burst_ms: float
     cpu_us: float  # for each viewer and period
     busiest_thread_us: float
+    shared_thread_us: float  # the busiest that is not one of an edge's viewer loops
     delivered: float  # the share of the segments that were due
     joins_a_second: float
     errors: int
@@ -37,9 +39,9 @@ def sleep_until(wall_ms: float) -> None:
     time.sleep(max(wall_ms - now_ms(), 0) / 1000)
 
 
-def cpu_us_by_thread(pids: list[int]) -> dict[str, float]:
+def cpu_us_by_thread(pids: list[int]) -> dict[Path, float]:
     threads = (thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir())
-    return {thread.name: int((thread / "schedstat").read_text().split()[0]) / 1000 for thread in threads}
+    return {thread: int((thread / "schedstat").read_text().split()[0]) / 1000 for thread in threads}
 
 
 def resident_mib(pid: int) -> float:
@@ -75,7 +77,8 @@ def play(stage: Stage, server: Server, audience: Audience, segments: int) -> Fig
     sleep_until(from_ms)
     before = cpu_us_by_thread(server.pids)
     sleep_until(to_ms)
-    spent = [us - before.get(thread, 0) for thread, us in cpu_us_by_thread(server.pids).items()]
+    spent = {thread: us - before.get(thread, 0) for thread, us in cpu_us_by_thread(server.pids).items()}
+    shared = [us for thread, us in spent.items() if not (thread / "comm").read_text().startswith("viewers")]
     memory = sum(map(resident_mib, server.pids))
 
     events: dict[str, list[list[int]]] = defaultdict(list)
@@ -84,6 +87,8 @@ def play(stage: Stage, server: Server, audience: Audience, segments: int) -> Fig
             events[kind].append(list(map(int, numbers)))
     if not events["joined"]:
         raise RuntimeError(f"nobody joined. The first answers were {events['error'][:3]}")
+    if events["error"]:
+        print("errors by status:", dict(Counter(each[0] for each in events["error"])), file=sys.stderr)
     waits = defaultdict(list)
     for arrived_ms, done_ms in events["segment"]:
         if from_ms <= arrived_ms < to_ms:
@@ -93,8 +98,9 @@ def play(stage: Stage, server: Server, audience: Audience, segments: int) -> Fig
     return Figures(
         burst_ms=statistics.median(bursts),
         worst_burst_ms=max(bursts),
-        cpu_us=sum(spent) / due,
-        busiest_thread_us=max(spent) / due,
+        cpu_us=sum(spent.values()) / due,
+        busiest_thread_us=max(spent.values()) / due,
+        shared_thread_us=max(shared) / due,
         delivered=sum(map(len, waits.values())) / (audience.viewers * max(len(waits), 1)),
         joins_a_second=len(events["joined"]) * 1000 / (max(events["joined"])[0] - began_ms),
         errors=len(events["error"]),

@@ -18,7 +18,8 @@ using sessions::ads_status;
 /// A new decision replaces the last, which viewers who are this far behind a break's end may still need.
 constexpr segment_number segments_after_break = 15;
 constexpr int max_reading = 128;
-/// A silent host holds a place for 5 s, and must not use them all up.
+/// A silent host holds a place for 5 s, and must not use them all up. Each is a file, so this is for all
+/// loops.
 constexpr int max_asking = 1024;
 constexpr int max_storing = 32;
 constexpr int max_failures = 6;
@@ -117,15 +118,16 @@ void ad_decisions::read_in_turn(match_state& state) {
   }
 }
 
-/// Each edge of the cluster has an equal share of the rate.
+/// Each edge of the cluster has an equal share of the rate, and so has each of its loops.
 void ad_decisions::ask_in_turn(const feed::match& match, match_state& state) {
   const model::ad_server& server = match.info.choices().advertising().server();
   const auto& nodes = edge_.view.map().nodes();
   const auto edges = std::count_if(nodes.begin(), nodes.end(), [](const cluster::node_entry& each) {
     return each.role() == cluster::edge && each.state() != cluster::removed;
   });
-  state.allowance = std::min(state.allowance, 1.0) +
-                    (server.requests_per_s() * (tick_ms / 1000.0) / static_cast<double>(std::max(edges, 1L)));
+  state.allowance =
+      std::min(state.allowance, 1.0) + (server.requests_per_s() * (tick_ms / 1000.0) /
+                                        static_cast<double>(std::max(edges, 1L) * edge_.loop.count));
   for (; !state.to_ask.empty(); state.to_ask.pop_front()) {
     const viewer_ref& of = state.to_ask.front().first;
     const ad_opportunity at = state.to_ask.front().second;
@@ -133,7 +135,8 @@ void ad_decisions::ask_in_turn(const feed::match& match, match_state& state) {
       ask_later(*of, at);
       continue;
     }
-    if (state.allowance < 1 || asking_ >= max_asking || storing_ >= max_storing) {
+    if (state.allowance < 1 || std::cmp_greater_equal(asking_ * edge_.loop.count, max_asking) ||
+        storing_ >= max_storing) {
       return;
     }
     --state.allowance;

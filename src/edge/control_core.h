@@ -6,10 +6,12 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
+#include "edge/delivery/unsent_old_video.h"
 #include "edge/health/health_source.h"
 #include "edge/load/machine_load.h"
 #include "feed/follower.h"
 #include "feed/relay/outage_monitor.h"
+#include "http/http_server.h"
 #include "placement/placement_service.h"
 #include "render/painter_check.h"
 #include "render/render_cache.h"
@@ -47,9 +49,12 @@ class control_core {
   [[nodiscard]] const render::render_cache& cache() const { return cache_; }
   machine_load& load() { return load_; }
   [[nodiscard]] const machine_load& load() const { return load_; }
+  /// Any loop may use this one.
+  unsent_old_video& old_video() { return old_video_; }
 
  private:
   control_context context_;
+  unsent_old_video old_video_{http::http_server_options().max_buffered_bytes / 4 * 3};
   health_source health_{context_.clock,  context_.inbox,  context_.peers, context_.view,
                         context_.gossip, context_.outage, context_.cargo};
   render::render_cache cache_{{context_.clock, context_.inbox, context_.peers, context_.view, context_.gossip,

@@ -11,6 +11,7 @@
 #include "edge/session_urls.h"
 #include "feed/follower.h"
 #include "feed/relay/outage_monitor.h"
+#include "model/session_loop.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
 #include "sessions/session_store.h"
@@ -19,6 +20,7 @@
 namespace touchline::edge {
 
 class cdn_overflow;
+class unsent_old_video;
 
 struct edge_context {
   util::scheduler& clock;
@@ -37,6 +39,8 @@ struct edge_context {
   rendition_cap& renditions;
   screen_limit& screens;
   cdn_overflow& cdn;
+  unsent_old_video& old_video;  // of all loops
+  loop_index loop;
 };
 
 /// A request under a session's URL whose token has been checked.

@@ -229,7 +229,7 @@ class node final {
   }
 
   cluster::node_context context_;
-  std::uint32_t loops_ = 1;
+  std::uint32_t loops_ = context_.settings.threads;
   millis started_ms_ = context_.loop.now_ms();
   millis feed_lag_ms_ = 0;
   io::loop_threads threads_;  // before all that posts to them

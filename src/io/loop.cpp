@@ -179,7 +179,8 @@ util::priority_set loop::state::ready_classes() const {
 }
 
 millis loop::state::time_to_wait_ms(millis now_ms) const {
-  millis until_ms = wakeup_ready.raised || peers.first_queued_ms(priority::peers) ? now_ms : now_ms + max_wait_ms;
+  millis until_ms =
+      wakeup_ready.raised || peers.first_queued_ms(priority::peers) ? now_ms : now_ms + max_wait_ms;
   for (std::size_t index = 0; index < util::priority_count; ++index) {
     if (const auto level = static_cast<priority>(index); !is_paused(level)) {
       until_ms = std::min(until_ms, first_due_ms(level));

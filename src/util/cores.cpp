@@ -22,7 +22,8 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
-std::optional<double> core_quota(const std::filesystem::path& membership, const std::filesystem::path& groups) {
+std::optional<double> core_quota(const std::filesystem::path& membership,
+                                 const std::filesystem::path& groups) {
   constexpr std::string_view unified = "0::/";
   std::ifstream lines(membership);
   std::string line;

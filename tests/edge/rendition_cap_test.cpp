@@ -172,7 +172,7 @@ TEST_F(lower_rendition, under_a_shared_url_a_full_edge_lists_what_any_other_woul
   const session_urls urls(own.view, own.signer, {"http://live.test"});
   playlist_handler playlists({own.clock, own.view, own.feed, own.outage, own.feed_waiters, own.health,
                               own.sessions, own.time, own.placement, own.signer, urls, own.viewers, cap,
-                              own.screens, own.cdn});
+                              own.screens, own.cdn, own.old_video});
   const auto listed_at = [&](std::string_view host) {
     testing::simulated_connection player;
     const std::vector<http::http_field> fields{{"Host", host}};

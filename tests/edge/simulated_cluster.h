@@ -25,8 +25,9 @@ struct cluster_layout {
   std::uint64_t seed = 1;
   bool all_shards = false;  // else each edge has one, and so one first fallback
   bool video_by_cdn = false;
-  bool real_feed = false;  // with the real gossip, router and playlists, which stock players need
-  bool own_links = false;  // as `edge_costs` describes them
+  bool real_feed = false;   // with the real gossip, router and playlists, which stock players need
+  bool own_links = false;   // as `edge_costs` describes them
+  std::uint32_t loops = 1;  // of viewers, at each edge. More than one need the real feed.
 };
 
 class simulated_cluster final : cluster::broadcaster {
@@ -37,6 +38,7 @@ class simulated_cluster final : cluster::broadcaster {
       : randomness(layout.seed),
         world(layout.seed),
         queue{.depth_ms = layout.queue_ms},
+        loops_(layout.loops),
         origin_(layout.sites * layout.machines),
         view_(origin_, draw_map(layout)),
         time_(world[origin_]),
@@ -78,7 +80,9 @@ class simulated_cluster final : cluster::broadcaster {
   /// Its machines stop without closing a connection.
   void silence(site_id site) {
     for (const node_id id : view_.machines_of(site)) {
-      world[id].pause();
+      for (std::uint32_t index = 0; index < loops_; ++index) {
+        loop_of(id, index).host.pause();
+      }
     }
   }
 
@@ -100,14 +104,21 @@ class simulated_cluster final : cluster::broadcaster {
 
   [[nodiscard]] std::string token_of(std::uint64_t person) const;
   [[nodiscard]] member_id member_of(std::uint64_t person) const;
+  [[nodiscard]] std::uint32_t loop_accepting(std::uint64_t connection) const;
+  /// The one that reads a request for that target, on a connection that the loop `accepting` has.
+  [[nodiscard]] std::uint32_t loop_for(std::string_view target, std::uint32_t accepting) const;
+  simulated_loop& loop_of(node_id edge, std::uint32_t index) {
+    return index == 0 ? edges[edge] : *further_loops_.at((edge * (loops_ - 1)) + index - 1);
+  }
   /// With the fake feed, it does what edge::router does for a live player's requests.
-  void route(node_id at, const http::request& request, const http::response_handle& reply) {
+  void route(node_id at, std::uint32_t loop, const http::request& request,
+             const http::response_handle& reply) {
     simulated_edge& machine = edges[at];
     if (request.path.ends_with("/sessions")) {
-      machine.spend(machine.costs.join_us);
+      loop_of(at, loop).spend(machine.costs.join_us);
     }
     if (shipper_) {
-      routers_[at](request, reply);
+      routers_[(at * loops_) + loop](request, reply);
       return;
     }
     if (request.verb == http::method::post) {
@@ -168,7 +179,8 @@ class simulated_cluster final : cluster::broadcaster {
             .tell_origins = tell_origin,
             .cdn = layout.video_by_cdn ? cluster::cdn_settings{.url = "http://cdn", .carries = "video"}
                                        : cluster::cdn_settings{},
-            .real_feed = layout.real_feed});
+            .real_feed = layout.real_feed,
+            .loops = layout.loops});
     if (layout.real_feed) {
       add_router(added);
       return;
@@ -216,6 +228,7 @@ class simulated_cluster final : cluster::broadcaster {
 
   std::vector<std::string> keys_{std::string(32, 'k')};
   auth::credentials signer_{keys_};
+  std::uint32_t loops_;
   node_id origin_;
   cluster::map_view view_;
   cluster::cluster_clock time_;
@@ -238,6 +251,7 @@ class simulated_cluster final : cluster::broadcaster {
 
  private:
   std::deque<edge::join_handler> joins_;
+  std::vector<std::shared_ptr<simulated_loop>> further_loops_;
   std::vector<std::function<void(const http::request&, const http::response_handle&)>> routers_;
 };
 

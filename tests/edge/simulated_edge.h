@@ -5,27 +5,13 @@
 #include <deque>
 
 #include "edge/delivery/delivery_core.h"
+#include "edge/simulated_loop.h"
 #include "feed/subscriber/feed_subscriber.h"
 #include "sessions/fake_disk.h"
 #include "sessions/loop_sessions.h"
-#include "support/fake_mailbox.h"
 #include "support/fake_rendering.h"
-#include "support/simulated_socket.h"
 
 namespace touchline::testing {
-
-struct edge_costs {
-  double read_us = 10;
-  double write_us = 9;
-  double render_ms = 0.215;
-  double connection_us = 0;  // accepting and closing one
-  double overlay_us = 0;     // what the replicas do for a delivery and its receipt
-  double join_us = 0;
-  double slowdown = 1;     // of all those
-  double handover_ms = 0;  // of a batch, to the compositing thread and back
-  double link_mbit_s = 1e5;
-  double stated_mbit_s = 0;  // what the edge is told of its link
-};
 
 class fake_session_store final : public sessions::session_store {
  public:
@@ -136,31 +122,23 @@ struct edge_surroundings {
   disk_media* disk = nullptr;  // with one, it runs the real session client and replicas
   std::function<void(cluster::topic, const std::string&)> tell_origins = [](auto, const auto&) {};
   cluster::cdn_settings cdn;
-  bool real_feed = false;  // it then has the real gossip too
+  bool real_feed = false;   // it then has the real gossip too
+  std::uint32_t loops = 1;  // of viewers. The edge has the first, on the control loop's thread.
 };
 
-/// What the server knows of a connection before it reads from it.
-enum class input : std::uint8_t { request, prompt_request, new_connection };
-
-class simulated_edge final : public cluster::gossip, public edge::viewer_link {
+class simulated_edge final : public cluster::gossip, public simulated_loop {
  public:
   simulated_edge(fake_world& world, node_id id, const cluster::cluster_map& map,
                  std::deque<simulated_edge>& all, const auth::credentials& signer, std::uint32_t capacity,
                  edge_surroundings around = {})
-      : host(world[id]),
-        inbox(world, host, 0),
+      : simulated_loop(world, id, around.queue),
         view(id, map),
         feed(host),
         sessions(host),
-        world_(world),
         all_(all),
         around_(std::move(around)),
         peers_(around_.peers != nullptr ? *around_.peers : host),
         time_(host),
-        prompt_reads_{.timer = util::timer(host, util::priority::prompt_reads)},
-        reads_{.timer = util::timer(host, util::priority::reads)},
-        accepts_{.timer = util::timer(host, util::priority::handshakes)},
-        link_(around_.queue != nullptr ? *around_.queue : own_link_),
         real_feed_(around_.real_feed
                        ? std::make_unique<feed::feed_subscriber>(host, peers_, view, time_, world.random())
                        : nullptr),
@@ -170,9 +148,10 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                                                : sessions::make_edge_sessions(
                                                      {host, peers_, view, time_, store_seed_}, inbox, gossip_,
                                                      std::make_unique<fake_disk>(world, id, *around_.disk))),
-        real_leases_(real_sessions_ ? sessions::make_loop_sessions({host, inbox, view, time_, store_seed_},
-                                                                   *real_sessions_)
-                                    : nullptr),
+        real_leases_(real_sessions_
+                         ? sessions::make_loop_sessions(
+                               {host, inbox, view, time_, store_seed_, {0, around_.loops}}, *real_sessions_)
+                         : nullptr),
         control({.clock = host,
                  .inbox = inbox,
                  .peers = peers_,
@@ -184,9 +163,11 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                  .compositor = compositor,
                  .run = compositor.thread(
                      host, [this](double cpu_ms) { return (cpu_ms * costs.slowdown) + costs.handover_ms; }),
+                 .loops = around_.loops,
                  .placement = {.capacity = capacity, .seed = world.random()},
                  .cargo = real_sessions_ ? real_sessions_->cargo() : nullptr}),
         core({.control = control,
+              .loop = {0, around_.loops},
               .clock = host,
               .inbox = inbox,
               .view = view,
@@ -223,74 +204,6 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                                     });
     });
   }
-  /// Whether its kernel would answer a SYN now.
-  bool takes_call() {
-    const bool backlog_full =
-        host.now_ms() < backlog_limited_until_ms_ && std::ssize(accepts_.unread) >= max_backlog_;
-    const bool ignored = backlog_full || (door_share < 1 && !world_.chance(door_share));
-    ignored_ += ignored ? 1 : 0;
-    return !ignored;
-  }
-  /// Any other input. `wanted` says whether its sender still waits.
-  void enqueue(
-      input kind, std::function<void()> handle, const std::function<bool()>& wanted = [] { return true; }) {
-    if (kind == input::new_connection && !takes_call()) {
-      // The caller's kernel tries again, if the caller is still waiting.
-      world_.at(world_.now_ms() + 1000, [=, this] {
-        if (wanted()) {
-          enqueue(kind, handle, wanted);
-        }
-      });
-      return;
-    }
-    enqueue_taken(kind, std::move(handle));
-  }
-  /// The same, once its call has been taken.
-  void enqueue_taken(input kind, std::function<void()> handle) {
-    const bool new_connection = kind == input::new_connection;
-    backlogged_since_ms_ = accepts_.unread.empty() ? host.now_ms() : backlogged_since_ms_;
-    reader& reading = kind == input::prompt_request ? prompt_reads_ : reads_;
-    (new_connection ? accepts_ : reading)
-        .unread.emplace_back([this, new_connection, handle = std::move(handle)] {
-          accepted_ += new_connection ? 1 : 0;
-          spend(costs.read_us + (new_connection ? costs.connection_us : 0));
-          handle();
-        });
-    read_soon();
-  }
-  void spend(double microseconds) {
-    spent_us_ += microseconds;
-    io::class_time& spent = times_by_class_.at(index_of(host.running_class()));
-    spent.processor_ms += microseconds / 1000;
-    spent.elapsed_ms += microseconds * costs.slowdown / 1000;
-    host.spend_cpu(std::lround(microseconds * costs.slowdown));
-  }
-  /// Work that other nodes' messages bring.
-  void spend_later(double microseconds) {
-    if (microseconds > 0) {
-      host.after(40, [this, microseconds] { spend(microseconds); });
-    }
-  }
-
-  /// Charges the loop and the link for a response. Returns when its last byte will have left.
-  millis send(simulated_socket& socket, std::size_t bytes, bool media, std::uint32_t viewer = 0) {
-    const auto left_ms = std::make_shared<millis>();  // a paced socket answers after this has returned
-    send(socket, bytes, media, [left_ms](double at_ms) { *left_ms = std::lround(at_ms); }, viewer);
-    return *left_ms;
-  }
-  /// The same through a queue that may drop it.
-  void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done,
-            std::uint32_t viewer = 0) {
-    spend(costs.write_us);
-    window_.sending(socket, 0, bytes,
-                    media ? congestion::traffic_class::video : congestion::traffic_class::other, viewer);
-    socket.send(world_, link(), host.now_ms(), bytes, done);
-  }
-  bottleneck& link() {
-    own_link_.mbit_s = costs.link_mbit_s;
-    return link_;
-  }
-
   /// These three need a disk and the real feed in its surroundings.
   cluster::node_context node_context(cluster::node_settings& settings, io::loop& unused) {
     return {settings, unused, peers_, view, time_};
@@ -303,28 +216,6 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void hear_broadcast(cluster::topic about, node_id from, std::string_view bytes) {
     on_broadcast_.at(about)(from, bytes);
   }
-
-  void defer_reading(millis for_ms, http::deferred which) override {
-    host.put_off_work(for_ms);
-    defer(reads_, for_ms);
-    defer(prompt_reads_, which == http::deferred::all ? for_ms : 0);
-    defer(accepts_, which == http::deferred::all ? for_ms : 0);
-    read_soon();
-  }
-  void limit_backlog(int connections, millis for_ms) override {
-    max_backlog_ = connections;
-    backlog_limited_until_ms_ = host.now_ms() + for_ms;
-  }
-  void let_in(double share) override { door_share = share; }
-  [[nodiscard]] std::uint64_t callers_ignored() const override { return ignored_; }
-  congestion::send_window& window() override { return window_; }
-  [[nodiscard]] millis accept_wait_ms() const override {
-    return accepts_.unread.empty() ? 0 : host.now_ms() - backlogged_since_ms_;
-  }
-  [[nodiscard]] edge::link_rates rates() const override { return {.own_mbit_s = costs.stated_mbit_s}; }
-  [[nodiscard]] io::class_times times_by_class() const override { return times_by_class_; }
-  [[nodiscard]] double processor_ms() const override { return spent_us_ / 1000; }
-  [[nodiscard]] std::uint64_t connections_accepted() const override { return accepted_; }
 
   void tell_site(cluster::topic about, std::string bytes) override {
     spoke_ms_ = world_.now_ms();
@@ -346,58 +237,17 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     return world_.now_ms() - all_[peer].spoke_ms_ < 1500;
   }
 
-  fake_world::node& host;
-  fake_mailbox inbox;
   cluster::map_view view;
-  edge_costs costs;
-  double door_share = 1;
   fake_feed feed;
   fake_session_store sessions;
   fake_compositor compositor;
 
  private:
-  struct reader {
-    std::deque<std::function<void()>> unread;
-    util::timer timer;
-    millis deferred_until_ms = 0;
-  };
-
   feed::follower& follower() { return real_feed_ ? static_cast<feed::follower&>(*real_feed_) : feed; }
   feed::outage_monitor& outage() {
     return real_feed_ ? static_cast<feed::outage_monitor&>(*real_feed_) : feed;
   }
 
-  void defer(reader& which, millis for_ms) const {
-    if (std::exchange(which.deferred_until_ms, host.now_ms() + for_ms) > host.now_ms() || for_ms > 0) {
-      which.timer.stop();
-    }
-  }
-
-  void read_soon() {
-    for (reader* each : {&prompt_reads_, &reads_, &accepts_}) {
-      if (!each->unread.empty() && !each->timer.pending()) {
-        each->timer.once(each->deferred_until_ms - host.now_ms(), [this, each] { read_some(*each); });
-      }
-    }
-  }
-
-  void read_some(reader& from) {
-    for (const millis until_ms = host.now_ms() + 2; !from.unread.empty() && host.now_ms() < until_ms;) {
-      const auto handle = std::move(from.unread.front());
-      from.unread.pop_front();
-      io::class_time& running = times_by_class_.at(index_of(host.running_class()));
-      const io::class_time before = running;
-      io::charged_class() = host.running_class();
-      handle();
-      const io::class_time after = std::exchange(running, before);
-      io::class_time& charged = times_by_class_.at(index_of(io::charged_class()));
-      charged.processor_ms += after.processor_ms - before.processor_ms;
-      charged.elapsed_ms += after.elapsed_ms - before.elapsed_ms;
-    }
-    read_soon();
-  }
-
-  fake_world& world_;
   std::deque<simulated_edge>& all_;
   edge_surroundings around_;
   rpc::transport& peers_;
@@ -405,19 +255,6 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   std::map<cluster::topic, cluster::gossip_handler> on_note_;
   std::map<cluster::topic, cluster::gossip_handler> on_broadcast_;
   millis spoke_ms_ = 0;
-  reader prompt_reads_;
-  reader reads_;
-  reader accepts_;
-  double spent_us_ = 0;
-  io::class_times times_by_class_{};
-  std::uint64_t accepted_ = 0;
-  std::uint64_t ignored_ = 0;
-  millis backlogged_since_ms_ = 0;
-  int max_backlog_ = 0;
-  millis backlog_limited_until_ms_ = 0;
-  bottleneck own_link_;
-  bottleneck& link_;
-  congestion::send_window window_{host};
   std::unique_ptr<feed::feed_subscriber> real_feed_;
   cluster::gossip& gossip_;
   std::uint64_t store_seed_;

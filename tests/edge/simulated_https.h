@@ -74,12 +74,15 @@ class simulated_https final : public player::edge_network {
   class server_end final : public http::responder {
    public:
     server_end(simulated_https& network, node_id at)
-        : network_(network), world_(network.servers_.world), at_(at), edge_(network.servers_.edges[at]) {}
+        : network_(network),
+          world_(network.servers_.world),
+          at_(at),
+          loop_(network.servers_.loop_accepting(network.server_ends_.size())) {}
 
     void dial(message first) {
       after_handshake_ = std::move(first);
       after_exchange(packet_header_bytes, [this] {
-        edge_.enqueue(
+        loop().enqueue(
             input::new_connection,
             [this] {
               send_handshake(handshake_bytes, [this] { ask(*std::exchange(after_handshake_, {})); });
@@ -94,8 +97,9 @@ class simulated_https final : public player::edge_network {
       }
       world_.at(world_.now_ms() + one_way_ms, [this, request] {
         arrived_ms_ = world_.now_ms();
-        edge_.enqueue(read_promptly_ ? input::prompt_request : input::request,
-                      [this, request] { read(request); });
+        loop_ = network_.servers_.loop_for(request.target, loop_);
+        loop().enqueue(read_promptly_ ? input::prompt_request : input::request,
+                       [this, request] { read(request); });
       });
     }
     void hang_up() {
@@ -106,7 +110,7 @@ class simulated_https final : public player::edge_network {
     std::function<void(const message&)> on_answer;  // null once the client has closed
 
     [[nodiscard]] bool serves(std::uint64_t serial) const override { return serial == serial_ && !closed_; }
-    [[nodiscard]] millis now_ms() const override { return edge_.host.now_ms(); }
+    [[nodiscard]] millis now_ms() const override { return loop().host.now_ms(); }
     millis arrived_ms() override { return arrived_ms_; }
     millis completed_ms() override { return arrived_ms_; }
     [[nodiscard]] bool client_gone() const override { return closed_; }
@@ -122,18 +126,19 @@ class simulated_https final : public player::edge_network {
           .headers = std::string(whole.headers),
           .body = std::string(whole.body) + (media ? network_.overlay_box_ : shared_text_of(whole)),
           .number = newest_};
-      edge_.spend_later(whole.on_delivered ? edge_.costs.overlay_us : 0);
-      edge_.send(socket_, head_bytes + whole.headers.size() + whole.body_bytes(), media,
-                 on_arrival([this, answer = std::move(answer), delivered = whole.on_delivered] {
-                   if (delivered) {
-                     edge_.host.after(one_way_ms, delivered);
-                   }
-                   const auto hear = on_answer;  // the client may close
-                   hear(answer);
-                 }));
+      loop().spend_later(whole.on_delivered ? loop().costs.overlay_us : 0);
+      loop().send(socket_, head_bytes + whole.headers.size() + whole.body_bytes(), media,
+                  on_arrival([this, answer = std::move(answer), delivered = whole.on_delivered] {
+                    if (delivered) {
+                      loop().host.after(one_way_ms, delivered);
+                    }
+                    const auto hear = on_answer;  // the client may close
+                    hear(answer);
+                  }));
     }
 
    private:
+    [[nodiscard]] simulated_loop& loop() const { return network_.servers_.loop_of(at_, loop_); }
     static std::string shared_text_of(const http::response& whole) {
       std::string text = whole.tail ? *whole.tail : "";
       for (const shared_bytes& piece : whole.chain) {
@@ -152,7 +157,7 @@ class simulated_https final : public player::edge_network {
     }
     void send_handshake(std::size_t bytes, std::function<void()> at_client) {
       if (!closed_) {
-        socket_.send(world_, edge_.link(), now_ms(), bytes, on_arrival(std::move(at_client)));
+        socket_.send(world_, loop().link(), now_ms(), bytes, on_arrival(std::move(at_client)));
       }
     }
     /// The client's packet, the kernel's answer of that size, and the client's next packet.
@@ -169,7 +174,7 @@ class simulated_https final : public player::edge_network {
       const std::string_view target = request.target;
       const std::size_t path_bytes = std::min(target.find('?'), target.size());
       const std::vector<http::http_field> fields = request.fields();
-      network_.servers_.route(at_,
+      network_.servers_.route(at_, loop_,
                               {.verb = request.verb,
                                .path = target.substr(0, path_bytes),
                                .query = target.substr(std::min(path_bytes + 1, target.size())),
@@ -181,7 +186,7 @@ class simulated_https final : public player::edge_network {
     simulated_https& network_;
     fake_world& world_;
     node_id at_;
-    simulated_edge& edge_;
+    std::uint32_t loop_;  // that has the connection
     simulated_socket socket_;
     std::uint64_t serial_ = 0;
     std::uint64_t newest_ = 0;

@@ -23,7 +23,8 @@ cluster_shape shape_for(std::uint64_t seed) {
   return {.origins = seed % 4 == 0 ? 5U : 3U,
           .origin_rtt_ms = std::array{0, 80, 150}.at(seed % 3),
           .sites = static_cast<site_id>(seed % 5 == 0 ? 7 : 5),
-          .machines = seed % 7 < 2 ? 2U : 1U};
+          .machines = seed % 7 < 2 ? 2U : 1U,
+          .loops = seed % 2 == 1 ? 3U : 1U};
 }
 
 class match_day {
@@ -144,6 +145,23 @@ TEST(FromUploadToViewer, ThePromisesHoldWhileTwoSitesAndARegionFail) {
     EXPECT_GT(seen.moves, 0U);
     EXPECT_LT(seen.plain, seen.segments / 10);
   });
+}
+
+TEST(FromUploadToViewer, ThePromisesHoldWhileOneLoopFreezesAtEachEdgeOfTwoSites) {
+  for (const std::uint64_t seed : seeds(2 * few_seeds)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    match_day day((2 * seed) + 1);
+    ASSERT_EQ(day.servers.shape.loops, 3U);
+    fake_world& world = day.servers.world;
+    for (site_id site = 0; site < 3; ++site) {
+      day.servers.inflict(fault::freeze_one_loop, day.servers.edges_in(site));
+      day.servers.inflict(fault::freeze_one_loop, day.servers.edges_in(site + 1));
+      world.run_for(world.between(200, 12'000));
+      day.recovered();
+      world.run_for(world.between(0, 4000));
+    }
+    EXPECT_GT(day.finish().moves, 0U);
+  }
 }
 
 TEST(FromUploadToViewer, APowerCutCostsOnlyTime) {

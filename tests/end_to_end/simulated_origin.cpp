@@ -55,7 +55,8 @@ class simulated_origin final : public simulated_node {
             [] { return true; }),
         routes_(context.settings.secrets, publishing_.requests()) {}
 
-  void handle(const http::request& request, const http::response_handle& reply) override {
+  void handle(std::size_t /*loop*/, const http::request& request,
+              const http::response_handle& reply) override {
     if (!routes_.handle(request, reply)) {
       reply.problem(404, "Only publishing is simulated.");
     }

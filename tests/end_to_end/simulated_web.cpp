@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
+#include "edge/viewer_loop.h"
+
 namespace touchline::testing {
 namespace {
 
@@ -39,7 +41,11 @@ struct simulated_web::message {
 class simulated_web::server_end final : public http::responder {
  public:
   server_end(simulated_web& web, node_id server, std::function<void(const message&)> on_answer)
-      : web_(web), server_(server), on_answer_(std::move(on_answer)) {}
+      : web_(web),
+        server_(server),
+        on_answer_(std::move(on_answer)),
+        loop_(web.server_ends_.size() % web.loops_.at(server).size()),
+        can_move_(web.server_ends_.size() % 7 != 0) {}
 
   [[nodiscard]] node_id server() const { return server_; }
 
@@ -47,7 +53,7 @@ class simulated_web::server_end final : public http::responder {
     web_.carry(web_.clients_, server_, [this, request = std::move(request)] {
       arrived_ms_ = now_ms();
       if (web_.handlers_.contains(server_)) {
-        web_.world_[server_].after(0, util::priority::reads, [this, request] { read(request); });
+        queue(request);
       } else {
         abort();
       }
@@ -72,6 +78,7 @@ class simulated_web::server_end final : public http::responder {
   void respond(const http::response& whole) override {
     EXPECT_FALSE(whole.source) << "streamed bodies are not simulated";
     ++serial_;
+    is_answering_ = false;
     std::string body = std::string(whole.body) + (whole.tail ? *whole.tail : "");
     for (const shared_bytes& buffer : whole.chain) {
       body += *buffer;
@@ -83,15 +90,28 @@ class simulated_web::server_end final : public http::responder {
   }
 
  private:
+  void queue(const message& request) {
+    web_.world_[web_.loops_.at(server_)[loop_]].after(
+        0, util::priority::reads,
+        [this, request, loop = loop_] { loop == loop_ ? read(request) : queue(request); });
+  }
   void read(const message& request) {
     if (closed_ || request.number < newest_) {
       return;
     }
+    const auto owner = edge::loop_for_target(request.target, web_.loops_.at(server_).size());
+    if (can_move_ && !is_answering_ && owner && owner != loop_) {
+      loop_ = *owner;
+      queue(request);
+      return;
+    }
+    is_answering_ = true;
     newest_ = request.number;
     const std::string_view target = request.target;
     const std::size_t mark = target.find('?');
     const std::vector<http::http_field> fields = request.fields();
-    web_.handlers_.at(server_)({.verb = request.verb,
+    web_.handlers_.at(server_)(loop_,
+                               {.verb = request.verb,
                                 .path = target.substr(0, mark),
                                 .query = mark == std::string_view::npos ? "" : target.substr(mark + 1),
                                 .body = request.body,
@@ -109,6 +129,9 @@ class simulated_web::server_end final : public http::responder {
   simulated_web& web_;
   node_id server_;
   std::function<void(const message&)> on_answer_;
+  std::size_t loop_;
+  bool can_move_;
+  bool is_answering_ = false;
   std::uint64_t serial_ = 0;
   std::uint64_t newest_ = 0;
   millis arrived_ms_ = 0;
@@ -210,7 +233,8 @@ std::string simulated_web::url_of(node_id server) {
   return "https://" + std::to_string(server);
 }
 
-void simulated_web::serve(node_id server, handler handle) {
+void simulated_web::serve(node_id server, std::vector<node_id> loops, handler handle) {
+  loops_[server] = std::move(loops);
   handlers_[server] = std::move(handle);
 }
 

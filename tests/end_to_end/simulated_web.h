@@ -13,14 +13,16 @@ namespace touchline::testing {
 
 class simulated_web {
  public:
-  using handler = std::function<void(const http::request&, const http::response_handle&)>;
+  using handler = std::function<void(std::size_t loop, const http::request&, const http::response_handle&)>;
 
   /// All requests come from `clients`.
   simulated_web(fake_world& world, node_id clients);
   ~simulated_web();
 
   static std::string url_of(node_id server);
-  void serve(node_id server, handler handle);
+  /// Each request is read on the one of those loops that owns its session. Some connections never move from
+  /// the loop that accepted them, like those of HTTP/2 that always have a response open.
+  void serve(node_id server, std::vector<node_id> loops, handler handle);
   void close(node_id server);
 
   /// For the real player.
@@ -39,6 +41,7 @@ class simulated_web {
   fake_world& world_;
   node_id clients_;
   std::map<node_id, handler> handlers_;
+  std::map<node_id, std::vector<node_id>> loops_;
   std::deque<std::unique_ptr<server_end>> server_ends_;  // never freed, since handles point to them
   std::deque<std::unique_ptr<client_end>> single_use_;
 };

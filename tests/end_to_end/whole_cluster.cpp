@@ -103,10 +103,28 @@ cluster::cluster_map whole_cluster::roster() const {
   return map;
 }
 
+std::vector<node_id> whole_cluster::viewer_loops_of(node_id id) const {
+  std::vector<node_id> ids(id < shape.origins ? 1 : shape.loops);
+  std::iota(ids.begin(), ids.end(), ids.size() == 1 ? id : size() + 1 + (id * shape.loops));
+  return ids;
+}
+
+std::vector<node_id> whole_cluster::threads_of(node_id id) const {
+  std::vector<node_id> ids = viewer_loops_of(id);
+  if (ids.size() > 1) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
 void whole_cluster::start(node_id id) {
   fake_world::node& host = world[id];
-  host.revive();
-  host.monotonic_offset_ms = world.between(-900'000, 900'000);
+  const millis offset_ms = world.between(-900'000, 900'000);
+  for (const node_id thread : threads_of(id)) {
+    world[thread].revive();
+    world[thread].monotonic_offset_ms = offset_ms;
+    world[thread].wall_offset_ms = host.wall_offset_ms;
+  }
   machine& own = machines_[id];
   own.view = std::make_unique<cluster::map_view>(id, own.settings.roster);
   own.time = std::make_unique<cluster::cluster_clock>(host);
@@ -116,13 +134,24 @@ void whole_cluster::start(node_id id) {
     own.etcd->one_way_ms += (shape.origin_rtt_ms / 2) + distance_ms(id, 0);
     own.process = start_origin(world, context, *own.etcd);
   } else {
-    own.process = start_edge(world, context, own.disk);
+    own.process = start_edge(world, context, own.disk, viewer_loops_of(id));
   }
-  web.serve(id, std::bind_front(&simulated_node::handle, own.process.get()));
+  web.serve(id, viewer_loops_of(id), std::bind_front(&simulated_node::handle, own.process.get()));
+}
+
+/// The control loop goes first, as io::loop::follow() sees to.
+void whole_cluster::thaw(node_id id) {
+  constexpr millis round_trip_ms = 5;
+  world[id].resume();
+  for (const node_id thread : viewer_loops_of(id)) {
+    world.at(world.now_ms() + round_trip_ms, [this, thread] { world[thread].resume(); });
+  }
 }
 
 void whole_cluster::kill(node_id id) {
-  world[id].kill();
+  for (const node_id thread : threads_of(id)) {
+    world[thread].kill();
+  }
   web.close(id);
   machines_[id].process.reset();
 }
@@ -136,7 +165,12 @@ void whole_cluster::inflict(fault kind, const std::vector<node_id>& nodes) {
       machines_[id].disk.stored.clear();
       std::filesystem::remove_all(machines_[id].settings.data_dir);
     } else if (kind == fault::freeze) {
-      world[id].pause();
+      for (const node_id thread : threads_of(id)) {
+        world[thread].pause();
+      }
+    } else if (kind == fault::freeze_one_loop) {
+      const std::vector<node_id> threads = threads_of(id);
+      world[threads[world.random() % threads.size()]].pause();
     }
   }
   for (node_id other = 0; other < size(); ++other) {
@@ -173,7 +207,7 @@ void whole_cluster::connect_etcd() {
 void whole_cluster::mend() {
   world.heal();
   for (node_id id = 0; id < size(); ++id) {
-    machines_[id].process ? world[id].resume() : start(id);
+    machines_[id].process ? thaw(id) : start(id);
   }
   connect_etcd();
 }

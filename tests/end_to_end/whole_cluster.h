@@ -12,6 +12,7 @@ struct cluster_shape {
   millis origin_rtt_ms = 0;
   site_id sites = 5;  // each beside one of those regions
   node_id machines = 1;
+  node_id loops = 1;  // of viewers, at each edge
 };
 
 enum class fault : std::uint8_t {
@@ -21,7 +22,8 @@ enum class fault : std::uint8_t {
   cut_from_origins,
   cut_from_edges,
   cut_from_nodes,
-  isolate,  // from clients too
+  isolate,          // from clients too
+  freeze_one_loop,  // which may be the control loop
 };
 
 class whole_cluster {
@@ -71,7 +73,12 @@ class whole_cluster {
   [[nodiscard]] node_id region_of(node_id node) const;
   [[nodiscard]] millis distance_ms(node_id from, node_id to) const;
   [[nodiscard]] cluster::cluster_map roster() const;
+  /// The places in the world of those that read its clients' requests.
+  [[nodiscard]] std::vector<node_id> viewer_loops_of(node_id id) const;
+  /// Those, and its own.
+  [[nodiscard]] std::vector<node_id> threads_of(node_id id) const;
   void start(node_id id);
+  void thaw(node_id id);
   void kill(node_id id);
   void hold_election();
   void connect_etcd();

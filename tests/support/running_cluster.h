@@ -190,7 +190,10 @@ class running_cluster : private scratch_folder, public local::local_cluster {
     options.dir = folder;
     options.program = TOUCHLINE_PROGRAM;
     options.own_addresses = true;
-    options.threads = std::max(options.threads, 1U);
+    if (options.threads == 0) {
+      const char* chosen = secure_getenv("TOUCHLINE_TEST_THREADS");
+      options.threads = chosen != nullptr ? static_cast<std::uint32_t>(std::stoul(chosen)) : 1;
+    }
     return options;
   }
   static answer insist(answer got) {

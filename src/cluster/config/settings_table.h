@@ -29,7 +29,7 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
     {"capacity", &settings_file::capacity, "viewers",
      "What one edge admits. 0 works it out from the edge's share of the cores and its file limit."},
     {"threads", &settings_file::threads, "threads",
-     "What one edge uses. 0 shares the host's cores evenly among its edges."},
+     "How many viewer loops one edge runs. 0 shares the host's cores evenly among its edges."},
     {"pin_edges", &settings_file::pin_edges, "",
      "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
     {"link_mbit_s", &settings_file::link_mbit_s, "Mbit/s",

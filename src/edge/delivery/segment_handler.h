@@ -169,7 +169,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer, seg
   segment_sender sender_;
   delivery_queue queue_;
   spare_queue spare_;
-  unsent_old_video old_video_{http::http_server_options().max_buffered_bytes / 4 * 3};
   millis started_ms_;
   util::timer waiting_sweep_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");

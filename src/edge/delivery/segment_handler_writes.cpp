@@ -215,9 +215,9 @@ bool segment_handler::write(const delivery_queue::item& next) {
   } else if (!is_old(*request.match, request.number)) {
     send(next.request, *next.ready);
   } else if (const session_id& session = request.viewer->place.session.session;
-             !request.reply.open() || old_video_.has_room_for(session, next.ready->body)) {
+             !request.reply.open() || edge_.old_video.has_room_for(session, next.ready->body)) {
     render::delivery counted = *next.ready;
-    counted.body = old_video_.count(session, counted.body);
+    counted.body = edge_.old_video.count(session, counted.body);
     send(next.request, counted);
   } else {
     queue_.put_off(next);

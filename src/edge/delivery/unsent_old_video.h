@@ -23,7 +23,7 @@ class unsent_old_video {
   [[nodiscard]] render::buffer_chain count(const session_id& session, const render::buffer_chain& body);
 
  private:
-  /// The server's write threads drop buffers too, and responses can outlive the edge's other parts.
+  /// All of an edge's loops share it, and responses can outlive the edge's other parts.
   struct ledger {
     std::mutex lock;
     absl::flat_hash_map<const std::string*, std::uint32_t> responses_by_buffer;

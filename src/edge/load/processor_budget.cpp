@@ -100,7 +100,7 @@ void processor_budget::end_period(double compositing_ms) {
     segments_.add(own.elapsed_ms, seen.segments, kept_a_period);
   }
   viewers_alone_.add(own.elapsed_ms, viewers, kept_a_period);
-  viewers_with_peers_.add((own.elapsed_ms * with_peers), viewers, kept_a_period);
+  viewers_with_peers_.add(own.elapsed_ms * with_peers, viewers, kept_a_period);
 }
 
 /// Writes show a change within a burst.
