@@ -1,5 +1,6 @@
 // Which base a viewer is sent, and what it earns, in a match with a choice of picture.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "edge/simulated_network.h"
 #include "media/box_writer.h"
@@ -110,6 +111,12 @@ TEST_F(choice_of_picture, a_segments_first_part_decides_for_the_rest) {
   EXPECT_EQ(parts(picture_choice::cards, picture_choice::clean), "cards, cards");
   EXPECT_EQ(parts(picture_choice::cards, picture_choice::cards), "cards, cards earns");
   EXPECT_THAT(*connection.last.value().video, ::testing::Not(::testing::HasSubstr("clean")));
+
+  // A known issue: another machine sent the first part, with the cards, just before the viewer's change.
+  edge.feed.publish(1);
+  choose(picture_choice::clean);
+  ask(edge.feed.match(1).next() - 1, "part=1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer(), "cards"), "");
 }
 
 }  // namespace

@@ -11,8 +11,10 @@ namespace {
 /// The muxer closes a fragment only when it has the first frames of the next.
 constexpr int frames_ahead = 5;
 
-std::string pitch_options(const pixels::base_encoding& encoding) {
-  return absl::StrJoin(encoding.arguments(), " ") + " -crf 28";
+/// The frames are taken to be in BT.709 already, since converting them would cost more than encoding them.
+std::string pitch_options(pixels::base_encoding encoding) {
+  encoding.filter.insert(0, "setparams=colorspace=bt709:range=tv,");
+  return absl::StrJoin(encoding.arguments(), " ") + " -sws_flags bilinear -crf 28";
 }
 
 }  // namespace
