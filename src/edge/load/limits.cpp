@@ -43,10 +43,10 @@ double places(std::uint32_t seen) {
   return seen == no_limit ? unlimited : seen;
 }
 
-/// What displaced viewers may fill, of something that others fill to `fill`. With none of the slack, the last
+/// What displaced viewers may fill, of something that others fill to `fill` of its `whole`. With none of the slack, the last
 /// of them would find no edge that has a place.
-double with_half_the_slack(double fill) {
-  return std::max((1 + fill) / 2, fill);
+double with_half_the_slack(double fill, double whole) {
+  return std::max((whole + fill) / 2, fill);
 }
 
 std::uint32_t viewers_at(const fit::end& end) {
@@ -116,14 +116,14 @@ limits limits_for(const audience& has, const supply& given) {
                .compositing_ms = given.compositing_threads * segment_period_ms * tune::max_loop_fill()});
   const auto whole_edge = [&](double loop_fill) {
     amounts budget = no_budget;
-    budget.link_bytes = link_bytes * std::max(payload_share, tune::max_link_fill());
+    budget.link_bytes = link_bytes * with_half_the_slack(tune::max_link_fill(), payload_share);
     budget.link_places = places(has.seen_in_all);
     budget.loop_ms = loops_ms * loop_fill;
     return who_fits(claims, budget);
   };
   const fit reserve = whole_edge(tune::max_loop_fill());
   const std::uint32_t loops_with_slack =
-      viewers_at(whole_edge(with_half_the_slack(tune::max_loop_fill())).loop);
+      viewers_at(whole_edge(with_half_the_slack(tune::max_loop_fill(), 1)).loop);
 
   // However thin its link, an edge carries one viewer.
   const std::uint32_t least = has.viewers - has.here + 1;
