@@ -184,16 +184,19 @@ TEST(room, an_edge_that_comes_back_empty_keeps_its_room_for_the_excess_of_others
 
 TEST(room,
      one_that_comes_back_to_a_shared_link_with_no_stated_rate_takes_it_to_be_as_full_as_others_find_it) {
-  simulated_crowd crowd({.sites = 3, .segment_bytes = 13'000, .all_shards = true});
-  crowd.servers.queue.mbit_s = crowd.mbit_s_for(600);
-  crowd.join(1200, 30'000);
-  crowd.run_s(30);
-  set_state(crowd.servers.edges, 0, cluster::draining);
-  crowd.run_s(12);
-  const auto before = static_cast<double>(crowd.admitted);
-  set_state(crowd.servers.edges, 0, cluster::active);
-  EXPECT_EQ(crowd.run_s(12).late, 0);
-  EXPECT_LT(crowd.admitted, 1.03 * before);
+  // The others' estimates go on varying, so the control is the same story without its return.
+  const auto admitted = [](cluster::node_state afterwards) {
+    simulated_crowd crowd({.sites = 3, .segment_bytes = 13'000, .all_shards = true});
+    crowd.servers.queue.mbit_s = crowd.mbit_s_for(600);
+    crowd.join(1200, 30'000);
+    crowd.run_s(30);
+    set_state(crowd.servers.edges, 0, cluster::draining);
+    crowd.run_s(12);
+    set_state(crowd.servers.edges, 0, afterwards);
+    EXPECT_EQ(crowd.run_s(12).late, 0);
+    return static_cast<double>(crowd.admitted);
+  };
+  EXPECT_LT(admitted(cluster::active), 1.03 * admitted(cluster::draining));
 }
 
 TEST(room, those_who_turn_up_beyond_the_link_go_to_an_edge_that_has_some_of_its_reserve) {
