@@ -314,7 +314,7 @@ test("a protected match", async (t) => {
             return segment.readUInt16BE(segment.indexOf("senc") + 12);
           };
           assert.equal(await subsamplesFor("ExoPlayerLib/2.19"), 3);
-          assert.equal(await subsamplesFor("AppleCoreMedia/1.0"), 10);
+          assert.equal(await subsamplesFor("AppleCoreMedia/1.0"), 13);
         },
       );
 
