@@ -156,6 +156,10 @@ file_facts ffmpeg::probe(const fs::path& input) const {
   }
   media::require(facts.duration_s > 0, "it has no picture");
   facts.sound = sounds.empty() ? "" : stereo_mix(sounds);
+  if (!sounds.empty() && sounds.front().value("channels", 0) > 2 &&
+      sounds.front().contains("channel_layout")) {
+    facts.surround = "[0:a:0]aformat=fltp";
+  }
   return facts;
 }
 
@@ -174,8 +178,9 @@ std::optional<double> ffmpeg::loudness(const fs::path& input, const std::string&
 }
 
 std::string ffmpeg::encode(const fs::path& input, std::vector<std::string> options) const {
-  options.insert(options.end(), {"-map_metadata", "-1", "-map_chapters", "-1", "-f", "mp4", "-movflags",
-                                 "frag_keyframe+empty_moov+default_base_moof", folder_ / "output"});
+  options.insert(options.end(),
+                 {"-map_metadata", "-1", "-map_chapters", "-1", "-f", "mp4", "-movflags",
+                  "frag_keyframe+empty_moov+delay_moov+default_base_moof", folder_ / "output"});
   run({"ffmpeg", "-nostdin", "-y", "-xerror", "-v", "error"}, input, options);
   return util::read_file(folder_ / "output");
 }

@@ -17,7 +17,8 @@ struct colour_facts {
 struct file_facts {
   double duration_s = 0;  // of its picture
   colour_facts colour;
-  std::string sound;  // the start of a filter graph that gives it in stereo; empty if it has none
+  std::string sound;     // the start of a filter graph that gives it in stereo; empty if it has none
+  std::string surround;  // the same with all of its channels; empty unless it has over two, with labels
 };
 
 /// Its functions throw media::unsupported if a file cannot be read, and std::runtime_error for other

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ads/stitching.h"
+#include "model/match.pb.h"
 
 namespace touchline::ads {
 
@@ -21,18 +22,20 @@ struct track_specimen {
   std::string init_hash;
   std::string segment;  // of the usual length
   std::uint64_t bits_per_s = 0;
+  bool takes_bands = false;
+  std::string recent_sound;  // of a further commentary, which may be louder or quieter than the first
 };
 
 struct match_specimen {
   std::vector<track_specimen> tracks;  // the first has the picture
   std::string recent_sound;            // an fMP4 file; empty if the match has no sound
-  bool takes_bands = false;
 };
 
 struct prepared_creative {
   std::uint32_t slots_per_segment = 0;
   double slot_s = 0;
   creative_media media;
+  std::vector<model::track_without_ads> passed_over;
 };
 
 /// Throws media::unsupported if the file or the match is at fault, and another std::runtime_error if this

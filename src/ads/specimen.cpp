@@ -78,11 +78,14 @@ specimen_order::specimen_order(const model::catalogue& choices, std::vector<mode
       sound_track_ = sound_track_ == 0 && model::is_audio(usual_.tracks(id)) ? id : sound_track_;
     }
   }
-  std::erase_if(recent, [this](const model::seal& sealed) {
-    return !model::has_track(sealed, sound_track_) || model::is_gap(sealed, sound_track_) ||
-           model::init_hash(sealed, sound_track_) != model::init_hash(usual_, sound_track_);
-  });
-  heard_ = std::move(recent);
+  for (const track_id track : tracks_) {
+    if (track == sound_track_ || model::is_separate_audio(usual_, track)) {
+      std::ranges::copy_if(recent, std::back_inserter(heard_[track]), [&](const model::seal& sealed) {
+        return model::has_track(sealed, track) && !model::is_gap(sealed, track) &&
+               model::init_hash(sealed, track) == model::init_hash(usual_, track);
+      });
+    }
+  }
 }
 
 std::set<std::string> specimen_order::blobs() const {
@@ -91,8 +94,10 @@ std::set<std::string> specimen_order::blobs() const {
     hashes.insert(model::init_hash(usual_, track));
     std::ranges::move(model::base_hashes(usual_, track), std::inserter(hashes, hashes.end()));
   }
-  for (const model::seal& sealed : heard_) {
-    std::ranges::move(model::base_hashes(sealed, sound_track_), std::inserter(hashes, hashes.end()));
+  for (const auto& [track, seals] : heard_) {
+    for (const model::seal& sealed : seals) {
+      std::ranges::move(model::base_hashes(sealed, track), std::inserter(hashes, hashes.end()));
+    }
   }
   hashes.erase("");
   return hashes;
@@ -100,17 +105,19 @@ std::set<std::string> specimen_order::blobs() const {
 
 match_specimen specimen_order::assemble(const blob_table& read) const {
   media::require(!usual_.init_hash().empty(), "the match's video is not fragmented MP4");
-  match_specimen match{.takes_bands = takes_bands_};
+  match_specimen match;
   for (const track_id track : tracks_) {
     const std::string& hash = model::init_hash(usual_, track);
-    match.tracks.push_back({bytes_of(read, hash), hash, segment_of(usual_, track, read),
-                            media::planned_bits_per_s(usual_, track, bytes_of(read, hash))});
-  }
-  const std::string& init = bytes_of(read, model::init_hash(usual_, sound_track_));
-  if (std::ranges::any_of(media::read_format(init).streams, &media::stream_format::sound)) {
-    match.recent_sound = init;
-    for (const model::seal& sealed : heard_) {
-      match.recent_sound += segment_of(sealed, sound_track_, read);
+    const std::string& init = bytes_of(read, hash);
+    match.tracks.push_back({init, hash, segment_of(usual_, track, read),
+                            media::planned_bits_per_s(usual_, track, init), takes_bands_});
+    if (heard_.contains(track) &&
+        std::ranges::any_of(media::read_format(init).streams, &media::stream_format::sound)) {
+      std::string& sound = track == sound_track_ ? match.recent_sound : match.tracks.back().recent_sound;
+      sound = init;
+      for (const model::seal& sealed : heard_.at(track)) {
+        sound += segment_of(sealed, track, read);
+      }
     }
   }
   return match;

@@ -38,8 +38,10 @@ class specimen_order {
   bool settled_ = false;
   model::seal usual_;
   std::vector<track_id> tracks_;
-  track_id sound_track_ = 0;        // the first commentary, or else the picture's file
-  std::vector<model::seal> heard_;  // those whose sound is in the same format as the usual one's
+  track_id sound_track_ = 0;  // the first commentary, or else the picture's file
+  /// For that track and each further commentary, the seals in which it has the same format as in the usual
+  /// one.
+  std::map<track_id, std::vector<model::seal>> heard_;
 };
 
 }  // namespace touchline::ads

@@ -45,10 +45,16 @@ std::string_view picture_at(const stitch_order& order, std::uint32_t track_id, s
   return shown->samples(static_cast<int>(shown->samples_size() - per_slot + (frame % per_slot)));
 }
 
-/// A segment is no whole number of AAC frames, so sound goes by its time, to the nearest frame. Every frame
-/// of an ad is off by the same amount, and so none is skipped or repeated between segments.
+std::int64_t frame_samples_of(const clip& sound) {
+  return sound.frame_samples() != 0 ? sound.frame_samples()
+                                    : static_cast<std::int64_t>(media::aac_frame_samples);
+}
+
+/// A segment is no whole number of frames of sound, so sound goes by its time, to the nearest frame. Every
+/// frame of an ad is off by the same amount, and so none is skipped or repeated between segments.
 std::string_view sound_at(const stitch_order& order, const media::stream_format& stream, double time_s) {
-  constexpr auto frame_samples = static_cast<std::int64_t>(media::aac_frame_samples);
+  const clip& first = clip_of(*order.creatives.front(), order, stream.track_id);
+  const std::int64_t frame_samples = frame_samples_of(first);
   time_s += order.first_slot * order.slot_s;
   for (const auto& creative : order.creatives) {
     const clip& heard = clip_of(*creative, order, stream.track_id);
@@ -60,7 +66,7 @@ std::string_view sound_at(const stitch_order& order, const media::stream_format&
     }
     time_s -= length_s;
   }
-  return media::silent_frame(stream.aac_channels);
+  return first.silence().empty() ? media::silent_frame(stream.aac_channels) : first.silence();
 }
 
 /// The lead-in's time is taken from the frames that follow it.
@@ -81,8 +87,10 @@ media::sample_run run_for(const media::track_samples& replaced, const media::str
   media::sample_run run{
       .track_id = stream.track_id,
       .decode_time = replaced.decode_time,
-      .duration = replaced.duration + (replaced.untimed_samples * stream.default_sample_duration),
-      .is_h264 = !stream.sound};
+      .duration = replaced.duration + (replaced.untimed_samples * stream.default_sample_duration)};
+  if (!stream.sound) {
+    run.codec = first.hevc() ? media::video_codec::hevc : media::video_codec::h264;
+  }
   const double start_s =
       (static_cast<double>(replaced.decode_time) / stream.timescale) + first.lead_s() - order.segment_start_s;
   const std::int64_t first_frame =
@@ -93,10 +101,10 @@ media::sample_run run_for(const media::track_samples& replaced, const media::str
   require(replaced.samples <= media::max_samples, "it has too many samples");
   for (std::uint64_t index = 0; index < replaced.samples; ++index) {
     run.samples.push_back(
-        stream.sound ? sound_at(order, stream,
-                                start_s + (static_cast<double>(index * media::aac_frame_samples) /
-                                           first.sample_rate()))
-                     : picture_at(order, stream.track_id, first_frame + static_cast<std::int64_t>(index)));
+        stream.sound
+            ? sound_at(order, stream,
+                       start_s + (static_cast<double>(index * frame_samples_of(first)) / first.sample_rate()))
+            : picture_at(order, stream.track_id, first_frame + static_cast<std::int64_t>(index)));
   }
   if (order.stands_alone && !stream.sound && !run.samples.empty()) {
     std::vector<std::string_view> lead_in;

@@ -2,7 +2,6 @@
 
 #include "media/box_writer.h"
 #include "media/fragment_flags.h"
-#include "media/h264/slices.h"
 
 namespace touchline::media {
 namespace {
@@ -22,7 +21,7 @@ std::size_t append_trun(std::string& out, const sample_run& run) {
     const std::string_view sample = run.samples[index];
     const std::uint64_t share = (run.duration * (index + 1) / count) - (run.duration * index / count);
     append_words(out, {run.durations.empty() ? share : run.durations[index], sample.size(),
-                       !run.is_h264 || h264::is_idr(sample) ? sync_sample : dependent_sample});
+                       !run.codec || is_idr_sample(*run.codec, sample) ? sync_sample : dependent_sample});
     append_number(out, run.composition_offset, width_if(flags & has_composition_offsets));
   }
   return offset_at;

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "media/video_track.h"
+
 namespace touchline::media {
 
 /// One track's samples, which are shown in the order in which they are decoded. Times are in its ticks.
@@ -15,7 +17,7 @@ struct sample_run {
   std::uint64_t decode_time = 0;
   std::uint64_t duration = 0;  // of them all, who share it evenly
   std::int64_t composition_offset = 0;
-  bool is_h264 = false;  // otherwise every sample can be decoded alone
+  std::optional<video_codec> codec;  // without one, every sample can be decoded alone
   std::vector<std::string_view> samples;
   std::vector<std::uint64_t> durations;  // of each, in place of `duration`
 };

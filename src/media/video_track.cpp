@@ -1,6 +1,9 @@
 #include "media/video_track.h"
 
+#include <algorithm>
+
 #include "media/box_writer.h"
+#include "media/hevc/slices.h"
 #include "media/unsupported.h"
 
 namespace touchline::media {
@@ -16,6 +19,12 @@ std::string_view configuration_of(const box& sample_entry) {
   constexpr std::size_t visual_fields_bytes = 78;
   return find_box(field_reader(sample_entry.content).skip(visual_fields_bytes).rest(),
                   {video_codec_of(sample_entry.type) == video_codec::hevc ? "hvcC" : "avcC"});
+}
+
+bool is_idr_sample(video_codec codec, std::string_view sample) {
+  return codec == video_codec::h264
+             ? h264::is_idr(sample)
+             : std::ranges::any_of(h264::split_sample(sample), hevc::is_idr, hevc::type_of);
 }
 
 located_track locate_video_track(std::string_view init) {

@@ -20,6 +20,8 @@ std::optional<video_codec> video_codec_of(std::string_view entry_type);
 /// The content of the entry's `avcC` or `hvcC` box. Empty if it has none.
 std::string_view configuration_of(const box& sample_entry);
 
+bool is_idr_sample(video_codec codec, std::string_view sample);
+
 /// Views into an initialisation segment.
 struct located_track {
   std::uint32_t id = 0;

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "ads/preparation.h"
+#include "media/ac3.h"
 #include "media/fmp4.h"
 #include "media/fragment_builder.h"
 #include "media/segment_template.h"
@@ -129,10 +130,16 @@ TEST_P(Stitching, TwoAdsPlayFrameForFrameAtTheMatchsLoudness) {
 
 INSTANTIATE_TEST_SUITE_P(
     Encoders, Stitching,
-    ::testing::Values(encoder_settings{"25", 2, "-preset medium"},
-                      encoder_settings{"30000/1001", 2.002, "-profile:v baseline -preset veryfast -ac 2"},
-                      encoder_settings{"50", 2,
-                                       "-profile:v main -tune zerolatency -b:v 500k -x264-params sps-id=3"}));
+    ::testing::Values(
+        encoder_settings{"25", 2, "-preset medium"},
+        encoder_settings{"30000/1001", 2.002, "-profile:v baseline -preset veryfast -ac 2"},
+        encoder_settings{"50", 2, "-profile:v main -tune zerolatency -b:v 500k -x264-params sps-id=3"},
+        encoder_settings{"25", 2,
+                         "-c:v libx265 -preset fast -forced-idr 1 -x265-params "
+                         "log-level=none:pools=2:open-gop=0:weightb=1 -c:a eac3 -ac 2"},
+        encoder_settings{"25", 2,
+                         "-c:v libx265 -preset ultrafast -pix_fmt yuv420p10 -forced-idr 1 -x265-params "
+                         "log-level=none:pools=2:open-gop=0:qp=30:no-wpp=1:deblock=-2,1 -c:a ac3"}));
 
 TEST(StitchedParts, OneThatStandsAloneDecodesAfterTheMatchAsItWouldAfterTheAd) {
   const testing::hls_output match = match_with("25", 2, "-preset ultrafast");
@@ -142,7 +149,8 @@ TEST(StitchedParts, OneThatStandsAloneDecodesAfterTheMatchAsItWouldAfterTheAd) {
   const auto of_match = [&](std::uint64_t index) {
     const auto own = std::span(frames).subspan(10 * index, 10);
     return media::build_fragment(
-        1, std::array{media::sample_run{1, index * ticks, ticks, 0, true, {own.begin(), own.end()}}});
+        1, std::array{media::sample_run{
+               1, index * ticks, ticks, 0, media::video_codec::h264, {own.begin(), own.end()}}});
   };
   const auto of_ad = [&](std::uint64_t index, bool stands_alone = false) {
     return stitch(of_match(index), {match.init, "init", 0, index == 0, 1, 0, ads, stands_alone});
@@ -161,8 +169,9 @@ TEST(StitchedSegments, KnownIssueOneOfAnotherLengthCutsOrRepeatsTheAd) {
   const std::array ads{through_pages(prepared(ad_file(40, 4), match).media)};
   const std::string_view frame = media::samples_of(match.segments[0], 1).front();
   const auto frames_of_ad = [&](std::uint32_t first_slot, std::size_t count) {
-    const std::string base = media::build_fragment(
-        1, std::array{media::sample_run{1, 0, count * 512, 0, true, std::vector(count, frame)}});
+    const std::string base =
+        media::build_fragment(1, std::array{media::sample_run{1, 0, count * 512, 0, media::video_codec::h264,
+                                                              std::vector(count, frame)}});
     const std::string stitched = stitch(base, {match.init, "init", 0, true, 1, first_slot, ads});
     const std::vector<std::string_view> shown = media::samples_of(stitched, 1);
     return std::vector<std::string>(shown.begin(), shown.end());
@@ -192,7 +201,7 @@ TEST(Creatives, AreRefusedWithTheCause) {
   EXPECT_THAT([&] { prepared(ad_file(40, 0.5), match); }, is_refused("shorter"));
   EXPECT_THAT([&] { prepared(made_by_ffmpeg("-f lavfi -i color=s=32x32:r=1:d=130 -f mp4"), match); },
               is_refused("longer"));
-  EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset ultrafast -c:a ac3")); }, is_refused("AAC"));
+  EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset ultrafast -c:a mp3")); }, is_refused("AAC"));
   EXPECT_THAT([&] { prepared(whole, match_with("25", 2, "-preset superfast -x264-params cqm=jvt")); },
               is_refused("matrices"));
 }
@@ -267,6 +276,67 @@ TEST(Creatives, AreAsLoudAsTheMatchWhateverTheirChannels) {
                 level_db(match.init + match.segments[0]), 1)
         << sound;
   }
+}
+
+constexpr const char* closed_hevc =
+    "-c:v libx265 -preset ultrafast -forced-idr 1 -x265-params log-level=none:pools=2:open-gop=0";
+
+TEST(Creatives, AreWhiteAt203NitsInHdr) {
+  // ITU-R BT.2408 puts that at 75% of HLG and 58% of PQ.
+  for (const auto& [transfer, white] : {std::pair("arib-std-b67", 721), {"smpte2084", 573}}) {
+    const testing::hls_output match = testing::encode_hls(fmt::format(
+        "-f lavfi -i color=s=320x180:r=2:d=4 -pix_fmt yuv420p10 -color_trc {} -colorspace bt2020nc "
+        "-color_primaries bt2020 {}",
+        transfer, closed_hevc));
+    const std::string frame = made_by_ffmpeg(
+        "-frames:v 1 -f rawvideo", with_ad(match, "-f lavfi -i color=white:s=64x36:r=2:d=2 -f mp4"));
+    std::uint16_t luma = 0;
+    std::memcpy(&luma, &frame.at(2UL * ((90 * 320) + 160)), sizeof luma);
+    EXPECT_NEAR(luma, white, 8) << transfer;
+  }
+}
+
+TEST(Creatives, KeepTheirChannelsInSurroundAndTakeTheMatchsLevelOfDialogue) {
+  for (const std::string codec : {"eac3 -dialnorm -24", "ac3 -dialnorm -24", "aac"}) {
+    const testing::hls_output match = match_with("25", 2, "-preset ultrafast -ac 6 -c:a " + codec);
+    const std::string played =
+        with_ad(match,
+                "-f lavfi -i color=s=64x36:d=2 -f lavfi -i 'aevalsrc=0|0|0|0|0.3*sin(3142*t)|0:c=5.1:d=1' "
+                "-c:a pcm_s16le -f mov");
+    const auto sounds = [&played](int channel) {
+      return std::ranges::any_of(made_by_ffmpeg(fmt::format("-af 'pan=mono|c0=c{}' -f s8", channel), played),
+                                 [](char sample) { return static_cast<signed char>(sample) > 4; });
+    };
+    EXPECT_TRUE(sounds(4) && !sounds(0)) << codec;
+    for (const std::string_view frame : media::samples_of(played, 2)) {  // the last half are its silence
+      ASSERT_TRUE(codec == "aac" || media::read_ac3_header(frame).dialogue_db == -24) << codec;
+    }
+  }
+}
+
+TEST(Creatives, PassOverATrackThatCannotHaveThemAndSuitEachCommentarysLoudness) {
+  const auto track = [](const std::string& name, const std::string& arguments) {
+    const testing::hls_output made = testing::encode_hls("-f lavfi -i " + arguments);
+    return track_specimen{made.init, name,  made.segments.at(1),
+                          200'000,   false, made.init + made.segments.at(1)};
+  };
+  const std::string picture = "color=s=320x180:r=2:d=5 ";
+  const match_specimen match{
+      {track("uhd", picture + closed_hevc + ":open-gop=1 -forced-idr 0"),
+       track("hd", picture + "-c:v libx264"), track("loud", "sine=d=5:r=48000,volume=2"),
+       track("quiet", "sine=d=5:r=48000,volume=0.5 -c:a eac3"), track("mp3", "sine=d=5:r=48000 -c:a mp3")}};
+  const prepared_creative made = prepare(ad_file(40, 2), match, [] { return true; });
+  ASSERT_EQ(made.passed_over.size(), 2);
+  EXPECT_THAT(made.passed_over[0].cause(), HasSubstr("IDR"));
+  EXPECT_EQ(made.passed_over[1].init_hash(), "mp3");
+  const std::array ads{through_pages(made.media)};
+  const auto peak_of = [&ads](const track_specimen& heard) {
+    const std::string ad = stitch(heard.segment, {heard.init, heard.init_hash, 2, true, 1, 0, ads});
+    return std::ranges::max(made_by_ffmpeg("-f s8", heard.init + ad), {},
+                            [](char sample) { return static_cast<signed char>(sample); });
+  };
+  EXPECT_NEAR(peak_of(match.tracks[2]), 31, 4);
+  EXPECT_NEAR(peak_of(match.tracks[3]), 8, 2);
 }
 
 }  // namespace

@@ -185,11 +185,11 @@ TEST_F(LadderCheck, InABreakPassesOnlyTheViewersOwnAdAtItsOwnSecond) {
   std::vector<std::shared_ptr<const ads::creative_media>> creatives;
   for (const marked_ad& each : std::span(files).first(2)) {
     creatives.push_back(std::make_shared<const ads::creative_media>(
-        ads::prepare(each.file,
-                     {{{rung_init, "init", base(1)}, {sound_init, "sound", file(0, "a1_0.m4s"), 32000}},
-                      sound_init + file(0, "a1_0.m4s"),
-                      true},
-                     [] { return true; })
+        ads::prepare(
+            each.file,
+            {{{rung_init, "init", base(1), 0, true}, {sound_init, "sound", file(0, "a1_0.m4s"), 32000}},
+             sound_init + file(0, "a1_0.m4s")},
+            [] { return true; })
             .media));
   }
   const auto with_ad = [&](std::size_t creative, std::uint32_t slot, const json& box,

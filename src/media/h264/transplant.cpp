@@ -6,14 +6,19 @@
 
 namespace touchline::media::h264 {
 
+void check_host(const parameter_sets& host) {
+  const auto& [sps, pps] = host;
+  require(sps.is_8_bit_420 && !sps.interlaced, "it is H.264 that is not progressive 8-bit 4:2:0");
+  require(!sps.scaling_matrices && !pps.tools.scaling_matrices, "it has scaling matrices");
+  require(sps.reference_frames > 0, "it has only key frames");
+}
+
 transplant::transplant(std::string_view donor, std::string_view host)
     : donor_(read_first_stream(donor)),
       host_(read_first_stream(host)),
       host_units_(parameter_set_units(host)) {
   const auto& [sps, pps] = host_;
-  require(sps.is_8_bit_420 && !sps.interlaced, "the match's video is not progressive 8-bit 4:2:0");
-  require(!sps.scaling_matrices && !pps.tools.scaling_matrices, "the match's video has scaling matrices");
-  require(sps.reference_frames > 0, "the match's video has only key frames");
+  check_host(host_);
   require(sps.columns == donor_.sequence.columns && sps.rows == donor_.sequence.rows,
           "it could not be encoded at the size of the match's video");
   require(pps.cabac == donor_.picture.cabac && pps.tools == donor_.picture.tools,

@@ -10,6 +10,9 @@
 
 namespace touchline::media::h264 {
 
+/// Throws `unsupported` if no pictures can be moved into this stream.
+void check_host(const parameter_sets& host);
+
 class transplant {
  public:
   /// Takes two initialisation segments. Throws `unsupported` unless their size and coding tools agree.

@@ -33,6 +33,9 @@ encoded_upload encode(const std::string& file, const ads::specimen_order& order,
                       const std::function<bool()>& wanted) try {
   const ads::match_specimen match = order.assemble(blobs);
   const ads::prepared_creative made = ads::prepare(file, match, wanted);
+  if (!made.passed_over.empty()) {
+    throw media::unsupported("no ad can be encoded for one of its tracks, since " + made.passed_over.front().cause());
+  }
   encoded_upload upload{.slots_per_segment = made.slots_per_segment, .slot_s = made.slot_s};
   upload.record.set_slots(made.media.slots);
   for (const ads::track_specimen& track : match.tracks) {
