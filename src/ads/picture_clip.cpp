@@ -8,7 +8,6 @@
 #include "media/h264/avc_track.h"
 #include "media/h264/transplant.h"
 #include "media/hevc/transplant.h"
-#include "media/hevc/x265_options.h"
 #include "media/segment_template.h"
 #include "media/track_details.h"
 #include "media/unsupported.h"
@@ -62,12 +61,18 @@ picture_encoding h264_encoding(const track_specimen& track, const media::init_in
 
 picture_encoding hevc_encoding(const track_specimen& track, const media::init_info& rendition) {
   const auto [sps, pps] = hevc::read_first_stream(track.init);
+  const pixels::hevc_format format{sps.tools, pps.tools, sps.colour};
   picture_encoding made{
-      {fitting_filter(rendition, sps.tools.bit_depths[0] == 8 ? "yuv420p" : "yuv420p10"),
-       {{"c", "libx265"}, {"preset", "superfast"}, {"x265-params", "pools=4"}}},
+      track.takes_bands
+          ? pixels::hevc_base_encoding_for(height_with_bands(rendition), format)
+          : pixels::base_encoding{fmt::format(
+                                      "{},pad={}:{}:{}:{}",
+                                      fitting_filter(rendition,
+                                                     sps.tools.bit_depths[0] == 8 ? "yuv420p" : "yuv420p10"),
+                                      sps.width, sps.height, sps.crop[0], sps.crop[2]),
+                                  pixels::hevc_options(format)},
       pps.tools.qp_deltas};
-  made.encoding.filter += fmt::format(",pad={}:{}:{}:{}", sps.width, sps.height, sps.crop[0], sps.crop[2]);
-  made.add_options(hevc::x265_options(sps.tools, pps.tools) + ":open-gop=0:temporal-mvp=0");
+  made.add_options("pools=4:temporal-mvp=0");
   return made;
 }
 
@@ -107,7 +112,8 @@ void check_picture(const stream_specimen& stream) {
   }
   hevc::check_host(hevc::read_first_stream(init));
   // Otherwise the match's first pictures after a break would refer to ones that were not sent.
-  const std::vector<std::string_view> samples = media::samples_of(stream.track.segment, stream.format.track_id);
+  const std::vector<std::string_view> samples =
+      media::samples_of(stream.track.segment, stream.format.track_id);
   require(!samples.empty() && media::is_idr_sample(video_codec::hevc, samples.front()),
           "its segments do not start with IDR pictures, as they do with x265's open-gop=0");
 }

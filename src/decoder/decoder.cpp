@@ -1,4 +1,4 @@
-// The module that decodes H.264 and AAC with libavcodec, for origins and rehearsals to verify segments.
+// The module that decodes H.264, HEVC and AAC with libavcodec, for origins and rehearsals to verify segments.
 extern "C" {
 #include <libavcodec/avcodec.h>
 }
@@ -46,19 +46,21 @@ bool decode_sample(AVCodecContext& context, std::string_view sample, const Take&
   return result == AVERROR(EAGAIN);
 }
 
+template <class Sample>
 decoded_picture summarise(const AVFrame& frame, int split, bool first) {
+  constexpr int extra_bits = sizeof(Sample) == 1 ? 0 : 2;
   decoded_picture picture{.black_at_split = true};
   for (int plane = 0; plane < 3; ++plane) {
     const int shift = plane == 0 ? 0 : 1;
-    const std::uint8_t black = plane == 0 ? 16 : 128;
+    const auto black = static_cast<Sample>((plane == 0 ? 16 : 128) << extra_bits);
     for (int line = 0; line < frame.height >> shift; ++line) {
       const std::span samples(
-          std::span(frame.data)[plane] + (std::ptrdiff_t{line} * std::span(frame.linesize)[plane]),
+          reinterpret_cast<const Sample*>(std::span(frame.data)[plane] + (std::ptrdiff_t{line} * std::span(frame.linesize)[plane])),
           frame.width >> shift);
       std::uint64_t& hash = line < split >> shift ? picture.above : picture.below;
-      hash = XXH3_64bits_withSeed(samples.data(), samples.size(), hash);
+      hash = XXH3_64bits_withSeed(samples.data(), samples.size_bytes(), hash);
       if (first && plane == 0 && line >= split) {
-        picture.luma_below.append(samples.begin(), samples.end());
+        std::ranges::transform(samples, std::back_inserter(picture.luma_below), [](Sample each) { return static_cast<char>(each >> extra_bits); });
       }
       if (line + 1 == split >> shift) {
         picture.black_at_split &= std::ranges::count(samples, black) == std::ssize(samples);
@@ -71,7 +73,11 @@ decoded_picture summarise(const AVFrame& frame, int split, bool first) {
 class session final : public stream_decoder {
  public:
   /// Each thread after the first holds back one picture.
-  session(std::string_view configuration, int split, int threads) : split_(split) {
+  session(const media::located_track& track, int split, int threads)
+      : split_(split),
+        context_(avcodec_alloc_context3(
+            avcodec_find_decoder(track.codec == media::video_codec::hevc ? AV_CODEC_ID_HEVC : AV_CODEC_ID_H264))) {
+    const std::string_view configuration = track.configuration;
     check(context_ != nullptr);
     context_->extradata =
         static_cast<std::uint8_t*>(av_mallocz(configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
@@ -92,23 +98,22 @@ class session final : public stream_decoder {
   /// An empty sample is the end. False after an error.
   bool send(std::string_view sample, std::vector<decoded_picture>& out) {
     return decode_sample(*context_, sample,
-                         [&](const AVFrame& frame) { out.push_back(summarise(frame, split_, out.empty())); });
+                         [&](const AVFrame& frame) { out.push_back(frame.format == AV_PIX_FMT_YUV420P10 ? summarise<std::uint16_t>(frame, split_, out.empty()) : summarise<std::uint8_t>(frame, split_, out.empty())); });
   }
 
  private:
   int split_;
-  owned<AVCodecContext, avcodec_free_context> context_{
-      avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))};
+  owned<AVCodecContext, avcodec_free_context> context_;
 };
 
 class avcodec_decoder final : public decoder {
  public:
   avcodec_decoder() { av_log_set_level(AV_LOG_QUIET); }
 
-  [[nodiscard]] std::vector<decoded_picture> decode(std::string_view configuration,
+  [[nodiscard]] std::vector<decoded_picture> decode(const media::located_track& track,
                                                     std::span<const std::string_view> samples,
                                                     int split) const override {
-    session stream(configuration, split, frame_threads);
+    session stream(track, split, frame_threads);
     std::vector<decoded_picture> pictures;
     if (stream.decode(samples, pictures)) {
       stream.send({}, pictures);
@@ -116,9 +121,9 @@ class avcodec_decoder final : public decoder {
     return pictures;
   }
 
-  [[nodiscard]] std::unique_ptr<stream_decoder> open(std::string_view configuration,
+  [[nodiscard]] std::unique_ptr<stream_decoder> open(const media::located_track& track,
                                                      int split) const override {
-    return std::make_unique<session>(configuration, split, 1);
+    return std::make_unique<session>(track, split, 1);
   }
 
   [[nodiscard]] std::vector<float> decode_sound(std::span<const std::string_view> frames, int sample_rate,

@@ -10,18 +10,21 @@ namespace touchline::media {
 
 /// The values are those of ITU-T H.273.
 constexpr std::uint32_t unspecified_transfer = 2;
+constexpr std::uint32_t pq_transfer = 16;
+constexpr std::uint32_t hlg_transfer = 18;
+constexpr std::uint32_t bt2020_matrix = 9;
 
 struct signal_type {
   bool full_range = false;
   std::uint32_t transfer = unspecified_transfer;
   std::uint32_t matrix = 2;  // unspecified too
 
-  [[nodiscard]] bool is_pq() const { return transfer == 16; }
-  [[nodiscard]] bool is_hlg() const { return transfer == 18; }
+  [[nodiscard]] bool is_pq() const { return transfer == pq_transfer; }
+  [[nodiscard]] bool is_hlg() const { return transfer == hlg_transfer; }
   [[nodiscard]] bool is_hdr() const { return is_pq() || is_hlg(); }
   /// Limited range, in BT.2020 for HDR and otherwise in BT.709.
   [[nodiscard]] bool is_usual() const {
-    return !full_range && (is_hdr() ? matrix == 9 : matrix == 1 || matrix == 2);
+    return !full_range && (is_hdr() ? matrix == bt2020_matrix : matrix == 1 || matrix == 2);
   }
 };
 

@@ -37,14 +37,15 @@ std::shared_ptr<const encoded_band> band_cache::get(const layout& places, band_s
     return item.contains("hash") && images.contains(item.at("hash"));
   });
   const std::shared_ptr<entry> band =
-      find_or_add(fmt::format("{} {} {} {}", places.width, static_cast<int>(slot), held, text));
+      find_or_add(fmt::format("{} {} {} {} {}", places.hevc ? places.hevc->name() : "", places.width,
+                              static_cast<int>(slot), held, text));
   return {band, &band->get([&] {
             encoded.Increment();
             image drawn = draw_band(places, slot, text, images);
             if (content.contains("mark")) {
               draw_mark(drawn, places, places.area_of(slot), content["mark"]);
             }
-            return encode_band(drawn);
+            return encode_band(drawn, places, places.area_of(slot));
           })};
 }
 

@@ -9,6 +9,8 @@
 #include <span>
 #include <stdexcept>
 
+#include "pixels/hevc_bands.h"
+
 namespace touchline::pixels {
 namespace {
 
@@ -149,6 +151,16 @@ std::shared_ptr<row_encoder> open_encoder(std::uint32_t columns) {
   return encoder;
 }
 
+h264::slice_data black_row(std::uint32_t columns) {
+  static std::mutex mutex;
+  static std::map<std::uint32_t, h264::slice_data> rows;
+  const std::scoped_lock lock(mutex);
+  if (!rows.contains(columns)) {
+    rows[columns] = row_encoder(columns, exact_qp).encode(image(columns, 1).pixels);
+  }
+  return rows[columns];
+}
+
 }  // namespace
 
 image::image(std::uint32_t macroblock_columns, std::uint32_t macroblock_rows)
@@ -168,14 +180,16 @@ encoded_band encode_band(const image& band) {
   return rows;
 }
 
-h264::slice_data black_row(std::uint32_t columns) {
-  static std::mutex mutex;
-  static std::map<std::uint32_t, h264::slice_data> rows;
-  const std::scoped_lock lock(mutex);
-  if (!rows.contains(columns)) {
-    rows[columns] = row_encoder(columns, exact_qp).encode(image(columns, 1).pixels);
-  }
-  return rows[columns];
+encoded_band encode_band(const image& band, const layout& places, const area& where) {
+  return places.hevc ? encode_hevc_band(band, *places.hevc,
+                                        std::min(where.columns * macroblock_pixels,
+                                                 places.coded_width() - (where.column * macroblock_pixels)))
+                     : encode_band(band);
+}
+
+encoded_band black_band(const layout& places, const area& where) {
+  const encoded_band row = encode_band(image(where.columns, places.block()), places, where);
+  return {where.rows / places.block(), row.front()};
 }
 
 }  // namespace touchline::pixels

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/h264/slices.h"
+#include "pixels/layout.h"
 
 namespace touchline::pixels {
 
@@ -19,13 +20,15 @@ struct image {
   image(std::uint32_t macroblock_columns, std::uint32_t macroblock_rows);
 };
 
-/// One slice for each row.
+/// One slice for each row of the layout's blocks.
 using encoded_band = std::vector<media::h264::slice_data>;
 
-// Both may be called from many threads.
-/// As BT.709, in limited range.
+// These may be called from many threads.
+/// For H.264, as BT.709 in limited range.
 encoded_band encode_band(const image& band);
+/// In that rendition's codec and colours.
+encoded_band encode_band(const image& band, const layout& places, const area& where);
 /// It decodes to exactly black.
-media::h264::slice_data black_row(std::uint32_t columns);
+encoded_band black_band(const layout& places, const area& where);
 
 }  // namespace touchline::pixels

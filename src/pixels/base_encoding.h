@@ -6,6 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "model/match.pb.h"
+#include "pixels/layout.h"
+
 namespace touchline::pixels {
 
 struct base_encoding {
@@ -25,6 +28,17 @@ enum class framing : std::uint8_t {
 
 /// `height` is that of the 16:9 picture that viewers get, bands included: 360, 720 or 1080, say.
 base_encoding base_encoding_for(std::uint32_t height, framing play = framing::fit);
+
+/// The same for HEVC. Frames must come in that format's colours, labelled as BT.709 so that nothing converts
+/// them.
+base_encoding hevc_base_encoding_for(std::uint32_t height, const hevc_format& format,
+                                     framing play = framing::fit);
+
+/// What `ingest` makes: Main for SDR, and Main 10 for HDR.
+hevc_format usual_hevc_format(model::video_range range);
+
+/// x265's options for a rendition in that format, with or without bands.
+std::vector<std::pair<std::string, std::string>> hevc_options(const hevc_format& format);
 
 /// The same rendition's clean base (further_bases.h). Give it the same bit rate and key frames.
 base_encoding clean_encoding_for(std::uint32_t height);

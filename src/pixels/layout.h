@@ -6,20 +6,37 @@
 //     the bands    side by side: the score, the stats layer's label and its figures, and the sponsor
 //     the margin   a black band, which keeps their words inside the safe areas of EBU R 95
 //
-// All of it follows from the width, so that a 16:9 rendition comes out at its usual size.
+// All of it follows from the width and the codec, so that a 16:9 rendition comes out at its usual size. In HEVC
+// a slice is made of blocks of 2x2 macroblocks, so every edge is on one of those, and the black rows are more.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "media/hevc/parameter_sets.h"
+
 namespace touchline::pixels {
 
+// In H.264.
 constexpr std::uint32_t guard_rows = 1;
 constexpr std::uint32_t strip_rows = 2;
 /// Below this, no text could be read.
 constexpr std::uint32_t min_width = 320;
+
+constexpr std::uint32_t hevc_block_macroblocks = 2;
+
+/// What the bands of an HEVC rendition must have in common with its base.
+struct hevc_format {
+  media::hevc::block_tools blocks;
+  media::hevc::residual_tools residuals;
+  media::signal_type colour;
+
+  /// Two that have the same can share bands.
+  [[nodiscard]] std::string name() const;
+};
 
 /// In macroblocks, from the top left corner of the bands.
 struct area {
@@ -42,14 +59,22 @@ struct card {
 };
 
 struct layout {
-  /// Throws media::unsupported below min_width.
-  explicit layout(std::uint32_t visible_width);
+  /// Throws media::unsupported below min_width, or twice that in HEVC.
+  explicit layout(std::uint32_t visible_width, std::optional<hevc_format> if_hevc = std::nullopt);
+
+  // In macroblocks.
+  [[nodiscard]] std::uint32_t block() const { return hevc ? hevc_block_macroblocks : 1; }
+  [[nodiscard]] std::uint32_t guard() const;
+  [[nodiscard]] std::uint32_t strip() const { return strip_rows * block(); }
+  /// In pixels. In HEVC the last column of blocks may be cut short.
+  [[nodiscard]] std::uint32_t coded_width() const;
 
   [[nodiscard]] area area_of(band_slot slot) const;
   [[nodiscard]] card card_of(band_slot slot) const;
   /// Of a 16:9 composite, in pixels.
   [[nodiscard]] std::uint32_t height() const;
 
+  std::optional<hevc_format> hevc;
   std::uint32_t width;        // pixels
   std::uint32_t columns;      // macroblocks
   std::uint32_t crop_bottom;  // lines of the last row that are not shown

@@ -14,6 +14,12 @@ const decoder& load_decoder() {
   return loaded;
 }
 
+const hevc_encoder& load_hevc_encoder() {
+  static const auto& loaded =
+      util::load_module<hevc_encoder>("hevc_encoder", "the pixel compositor, for HEVC,");
+  return loaded;
+}
+
 }  // namespace touchline::pixels
 
 #ifdef __SANITIZE_ADDRESS__

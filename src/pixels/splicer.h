@@ -1,8 +1,8 @@
 // A base segment made ready for bands. Its own pictures are never changed. Each intra picture gains the strip
 // and the bands, and every other picture one slice that repeats them, which is the same for all viewers.
 //
-// A later part can *redraw* the bands, for a player that has others. H.264 lets a picture mix types of slice,
-// so its first P picture that is a reference takes the same intra slices.
+// A later part can *redraw* the bands, for a player that has others. Both codecs let a picture mix types of
+// slice, so its first P picture that is a reference takes the same intra slices.
 //
 // The base may be encrypted, since only its slice headers are read. The slices that are added then stay
 // clear, unless the splicer is given the key: see docs/protection.md for which players need which.
@@ -14,10 +14,9 @@
 #include <vector>
 
 #include "media/cenc/encryption.h"
-#include "media/h264/avc_track.h"
 #include "media/segment_template.h"
 #include "pixels/band_encoder.h"
-#include "pixels/layout.h"
+#include "pixels/base_track.h"
 
 namespace touchline::pixels {
 
@@ -43,7 +42,7 @@ class splicer {
           earlier_bands mode = earlier_bands::repeat,
           std::optional<encrypted_base> encryption = std::nullopt);
 
-  [[nodiscard]] const layout& places() const { return places_; }
+  [[nodiscard]] const layout& places() const { return track_->places; }
   /// With none, it only repeats the bands of the part before, and needs none of its own.
   [[nodiscard]] std::size_t pictures_with_bands() const { return with_bands_.size(); }
   [[nodiscard]] placed_band place(const encoded_band& band, const area& where) const;
@@ -51,23 +50,20 @@ class splicer {
   [[nodiscard]] std::vector<shared_bytes> splice(std::span<const placed_band* const> bands) const;
 
  private:
-  struct fillers;
   media::segment_template rewrite(std::string_view segment);
-  bool add_slices(media::h264::slice_header picture, const fillers& added, std::string& out);
+  bool add_slices(base_picture picture, std::string& out);
   [[nodiscard]] std::optional<media::cenc::cbcs_cipher> cipher_for_bands() const;
   [[nodiscard]] media::cenc::subsample_map protect_added(
       std::span<char> slices, std::optional<media::cenc::cbcs_cipher>& cipher) const;
-  [[nodiscard]] media::h264::slice_type type_added_to(const media::h264::slice_header& picture) const;
-  media::h264::slice_header copy_picture(std::string_view sample, std::string& out) const;
+  [[nodiscard]] slice_type type_added_to(slice_type own, bool is_reference) const;
 
-  media::h264::avc_track track_;
-  layout places_;
+  std::shared_ptr<const base_track> track_;
   std::optional<encrypted_base> encryption_;
   std::optional<media::cenc::sample_mapper> mapper_;  // if that is set
   std::size_t intra_count_;                           // with those of earlier parts
   earlier_bands mode_;
   bool must_draw_;  // no reference picture has these bands yet
-  std::vector<media::h264::slice_header> with_bands_;
+  std::vector<base_picture> with_bands_;
   media::segment_template segment_;
 };
 

@@ -40,8 +40,9 @@ image noise(const area& where) {
 
 std::string splice_noise(const splicer& base) {
   const area where{0, 0, base.places().columns, base.places().band_rows};
-  const placed_band band =
-      base.pictures_with_bands() > 0 ? base.place(encode_band(noise(where)), where) : placed_band();
+  const placed_band band = base.pictures_with_bands() > 0
+                               ? base.place(encode_band(noise(where), base.places(), where), where)
+                               : placed_band();
   std::string composite;
   for (const shared_bytes& buffer : base.splice(std::array{&band})) {
     composite += *buffer;
@@ -50,23 +51,23 @@ std::string splice_noise(const splicer& base) {
 }
 
 std::vector<decoded_picture> decode(std::string_view init, std::string_view segment, std::uint32_t split) {
-  const h264::avc_track track = h264::read_avc_track(init);
+  const media::located_track track = media::locate_video_track(init);
   const std::vector<std::string_view> samples = media::samples_of(segment, track.id);
-  auto pictures = load_decoder().decode(track.configuration, samples, static_cast<int>(split));
+  auto pictures = load_decoder().decode(track, samples, static_cast<int>(split));
   require(pictures.size() == samples.size(), "it does not decode without errors");
   return pictures;
 }
 
 /// The first line below the base.
 std::uint32_t split_of(std::string_view init) {
-  return h264::read_avc_track(init).stream.sequence.rows * h264::macroblock_pixels;
+  return read_base_track(init)->rows * h264::macroblock_pixels;
 }
 
 void compare(const std::vector<decoded_picture>& without, const std::vector<decoded_picture>& with_bands) {
   const bool exact =
       std::ranges::equal(without, with_bands, {}, &decoded_picture::above, &decoded_picture::above);
   require(exact || std::ranges::all_of(without, &decoded_picture::black_at_split),
-          "its last 16 lines are not exactly black");
+          "its last lines are not exactly black");
   require(exact, "its motion vectors reach into the bands");
   require(std::ranges::count(with_bands, with_bands.front().below, &decoded_picture::below) ==
               std::ssize(with_bands),
@@ -85,12 +86,12 @@ void verify(std::string_view init, std::string_view segment) {
 class decoded_parts {
  public:
   decoded_parts(std::string_view init, std::uint32_t split)
-      : track_(h264::read_avc_track(init)),
-        decoder_(load_decoder().open(track_.configuration, static_cast<int>(split))) {}
+      : track_id_(media::locate_video_track(init).id),
+        decoder_(load_decoder().open(media::locate_video_track(init), static_cast<int>(split))) {}
 
   /// False if the decoder is holding back any picture.
   bool add(std::string_view part) {
-    const std::vector<std::string_view> samples = media::samples_of(part, track_.id);
+    const std::vector<std::string_view> samples = media::samples_of(part, track_id_);
     require(decoder_->decode(samples, pictures_), "it does not decode without errors");
     samples_ += samples.size();
     return pictures_.size() == samples_;
@@ -98,7 +99,7 @@ class decoded_parts {
   [[nodiscard]] const std::vector<decoded_picture>& pictures() const { return pictures_; }
 
  private:
-  h264::avc_track track_;
+  std::uint32_t track_id_;
   std::unique_ptr<stream_decoder> decoder_;
   std::vector<decoded_picture> pictures_;
   std::size_t samples_ = 0;

@@ -13,7 +13,7 @@ std::string refusal_for(std::string_view cause);
 
 std::optional<std::string> check_init(std::string_view init);
 
-/// What can be told at once, and without the initialisation segment.
+/// What can be told at once, and without the initialisation segment, of one that is H.264.
 std::optional<std::string> check_slices(std::string_view segment);
 
 /// Decodes the base, and the base spliced with bands of noise, and compares every sample of the play. That

@@ -1,6 +1,5 @@
 #include "render/pixel_compositor.h"
 
-#include "media/h264/avc_track.h"
 #include "model/seal_blobs.h"
 #include "model/tunables.h"
 #include "overlay/descriptors.h"
@@ -68,7 +67,7 @@ void pixel_compositor::draw_plain(const std::string& init_hash, const util::json
   run_(
       [drawn, cache = usable_bands(), init = std::move(init), score] {
         try {
-          const pixels::layout places(media::h264::read_avc_track(*init).stream.sequence.width());
+          const pixels::layout places = pixels::read_base_track(*init)->places;
           drawn->bands = blank_bands(places);
           if (cache) {
             *drawn = {.bands = draw_plain_bands(*cache, places, score)};

@@ -140,9 +140,8 @@ held_bands draw_plain_bands(pixels::band_cache& cache, const pixels::layout& pla
 held_bands blank_bands(const pixels::layout& places) {
   held_bands bands;
   for (const band_slot slot : band_slots) {
-    const pixels::area where = places.area_of(slot);
     bands.push_back(
-        std::make_shared<const pixels::encoded_band>(where.rows, pixels::black_row(where.columns)));
+        std::make_shared<const pixels::encoded_band>(pixels::black_band(places, places.area_of(slot))));
   }
   return bands;
 }

@@ -21,6 +21,13 @@ inline std::string base_arguments(std::uint32_t height, std::string_view more_x2
   return "\"" + absl::StrJoin(words, "\" \"") + "\"";
 }
 
+inline std::string hevc_base_arguments(std::uint32_t height, const hevc_format& format,
+                                       std::string_view more_x265 = "") {
+  std::vector<std::string> words = hevc_base_encoding_for(height, format).arguments();
+  *(std::ranges::find(words, "-x265-params:v") + 1) += fmt::format(":pools=2{}", more_x265);
+  return "\"" + absl::StrJoin(words, "\" \"") + "\"";
+}
+
 inline std::string join(const render::buffer_chain& chain) {
   std::string bytes;
   for (const shared_bytes& buffer : chain) {

@@ -74,7 +74,7 @@ std::optional<ad_second> read_ad_mark(std::string_view init, std::string_view ke
   const media::h264::avc_track track = media::h264::read_avc_track(init);
   const std::size_t width = track.stream.sequence.width();
   const auto pictures =
-      pixels::load_decoder().decode(track.configuration, {&key_frame, 1}, static_cast<int>(width / 8));
+      pixels::load_decoder().decode(media::locate_video_track(init), {&key_frame, 1}, static_cast<int>(width / 8));
   media::require(pictures.size() == 1, "it does not decode");
   const auto digit_at = [&](std::size_t percent) {
     const double luma = static_cast<unsigned char>(pictures.front().luma_below.at(width * percent / 100));

@@ -52,9 +52,9 @@ int top_of_strip(const pixels::layout& places) {
   return static_cast<int>((places.play_rows + pixels::guard_rows) * macroblock_pixels);
 }
 
-std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track,
+std::vector<pixels::decoded_picture> decode(std::string_view init,
                                             const std::vector<std::string_view>& samples, int split) {
-  auto pictures = pixels::load_decoder().decode(track.configuration, samples, split);
+  auto pictures = pixels::load_decoder().decode(media::locate_video_track(init), samples, split);
   media::require(!pictures.empty() && pictures.size() == samples.size(), "it does not decode without errors");
   return pictures;
 }
@@ -94,7 +94,7 @@ std::string_view name_of(band_slot slot) {
 std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init,
                                                     const std::vector<std::string_view>& samples) {
   const media::h264::avc_track track = media::h264::read_avc_track(init);
-  return digests_of_play(decode(track, samples, top_of_strip(pixels::layout(track.stream.sequence.width()))));
+  return digests_of_play(decode(init, samples, top_of_strip(pixels::layout(track.stream.sequence.width()))));
 }
 
 std::optional<violation> check_pictures(const picture_sample& sample) {
@@ -108,7 +108,7 @@ std::optional<violation> check_pictures(const picture_sample& sample) {
     if (!sample.base_pictures && !samples.empty()) {
       samples.resize(1);
     }
-    const std::vector<pixels::decoded_picture> pictures = decode(track, samples, top_of_strip(places));
+    const std::vector<pixels::decoded_picture> pictures = decode(sample.init, samples, top_of_strip(places));
     media::require(!sample.base_pictures || digests_of_play(pictures).back() == sample.base_pictures,
                    "its play does not decode as the base does");
     media::require(std::ranges::count(pictures, pictures.front().below, &pixels::decoded_picture::below) ==
@@ -122,8 +122,7 @@ std::optional<violation> check_pictures(const picture_sample& sample) {
 
 std::optional<violation> check_that_it_decodes(std::string_view init, std::string_view video) {
   try {
-    const media::h264::avc_track track = media::h264::read_avc_track(init);
-    decode(track, media::samples_of(video, track.id), 0);
+    decode(init, media::samples_of(video, media::locate_video_track(init).id), 0);
     return std::nullopt;
   } catch (const media::unsupported& cause) {
     return violation{topic::bytes, cause.what()};
