@@ -48,6 +48,7 @@
  * @property {number} [discontinuities]
  * @property {string[]} [empty_tracks]
  * @property {string[]} [left_out]
+ * @property {string[]} [goes_without]
  */
 /**
  * @typedef {object} Status

@@ -185,6 +185,7 @@ export function drawMatches(matches) {
     if (match.empty_tracks) {
       facts.push(`viewers must reload, as the encoder sends nothing like ${match.empty_tracks.join(" or ")}`);
     }
+    facts.push(...(match.goes_without ?? []));
     if (match.left_out) facts.push(`left out: ${match.left_out.join(", ")}`);
     const details = html("small", {}, facts.join(" · "));
     const state = html("span", {}, match.state, match.silent_suppliers ? ", with a silent supplier" : "");

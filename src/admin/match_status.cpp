@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ads/pod.h"
 #include "model/timeline.h"
 #include "model/tracks.h"
 #include "overlay/input/event_register.h"
@@ -52,6 +53,26 @@ std::vector<std::string> empty_tracks(const model::seal& sealed) {
 }
 
 }  // namespace
+
+std::vector<std::string> missing_features(const model::catalogue& choices, const model::seal& newest) {
+  std::vector<std::string> missing;
+  for (track_id id = 0; model::has_track(newest, id); ++id) {
+    const model::track& track = newest.tracks().empty() ? newest.sole_track() : newest.tracks(id);
+    const auto add = [&](std::string_view feature, const std::string& cause) {
+      std::string text =
+          fmt::format("track {}{} has no {}, since {}", id,
+                      track.codecs().empty() ? "" : " (" + track.codecs() + ")", feature, cause);
+      if (!cause.empty() && !track.absent() && std::ranges::count(missing, text) == 0) {
+        missing.push_back(std::move(text));
+      }
+    };
+    add("bands or marks", track.without_bands());
+    for (const model::creative& each : choices.advertising().creatives()) {
+      add("ads", ads::is_withdrawn(each) ? "" : ads::cause_to_go_without(each, newest, id));
+    }
+  }
+  return missing;
+}
 
 void audience_summary::add(const match_audience& at_edge, millis window_ms) {
   viewers += at_edge.viewers();
@@ -125,6 +146,9 @@ util::json match_figures::to_json(millis now_ms) const {
   }
   if (const std::size_t silent = silent_feeds(now_ms).size(); silent > 0) {
     shown["silent_suppliers"] = silent;
+  }
+  if (!goes_without.empty() && !ended) {
+    shown["goes_without"] = goes_without;
   }
   if (!left_out.empty()) {
     shown["left_out"] = left_out;

@@ -41,6 +41,9 @@ struct audience_summary {
   }
 };
 
+/// A sentence for each feature of the match that one of its tracks goes without.
+std::vector<std::string> missing_features(const model::catalogue& choices, const model::seal& newest);
+
 struct match_figures {
   match_id id = 0;
   std::string name;
@@ -49,7 +52,8 @@ struct match_figures {
   std::shared_ptr<const model::seal> newest;  // null before the first
   /// How much later than at its best the encoder's segments now arrive. Empty if they bring their own times.
   std::optional<millis> lag_ms;
-  std::vector<std::string> left_out;  // what its encoders have had and viewers do not get
+  std::vector<std::string> left_out;      // what its encoders have had and viewers do not get
+  std::vector<std::string> goes_without;  // from missing_features()
   /// The time of its impression totals. Empty if this origin cannot give them.
   std::optional<millis> totals_as_of_ms;
   bool totals_final = false;

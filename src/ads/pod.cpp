@@ -1,6 +1,7 @@
 #include "ads/pod.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/tracks.h"
 #include "util/assert.h"
@@ -14,6 +15,10 @@ bool allows(const List& list, const Value& value) {
   return list.empty() || std::find(list.begin(), list.end(), value) != list.end();
 }
 
+bool knows(const model::creative& one, const std::string& init_hash) {
+  return std::ranges::count(one.init_hashes(), init_hash) > 0;
+}
+
 }  // namespace
 
 bool carries_ads(const model::track& one) {
@@ -21,13 +26,30 @@ bool carries_ads(const model::track& one) {
 }
 
 bool fits(const model::creative& one, const model::seal& sealed) {
-  const auto knows = [&inits = one.init_hashes()](const std::string& init) {
-    return std::find(inits.begin(), inits.end(), init) != inits.end();
+  const auto serves = [&](model::track_kind kind) {
+    auto tracks = sealed.tracks() | std::views::filter([kind](const model::track& each) {
+                    return each.kind() == kind && carries_ads(each);
+                  });
+    return tracks.empty() || std::ranges::any_of(tracks, [&one](const model::track& each) {
+             return knows(one, each.media().init_hash());
+           });
   };
-  return knows(sealed.init_hash()) &&
-         std::all_of(sealed.tracks().begin(), sealed.tracks().end(), [&](const model::track& each) {
-           return !carries_ads(each) || knows(each.media().init_hash());
-         });
+  return sealed.tracks().empty() ? knows(one, sealed.init_hash())
+                                 : serves(model::video_track) && serves(model::audio_track);
+}
+
+bool plays_in(const model::creative& one, const model::seal& sealed, track_id track) {
+  return model::has_track(sealed, track) && (sealed.tracks().empty() || carries_ads(sealed.tracks(track))) &&
+         knows(one, model::init_hash(sealed, track)) && fits(one, sealed);
+}
+
+std::string cause_to_go_without(const model::creative& one, const model::seal& sealed, track_id track) {
+  const std::string& init = model::init_hash(sealed, track);
+  if (knows(one, init) || (!sealed.tracks().empty() && !carries_ads(sealed.tracks(track)))) {
+    return {};
+  }
+  const auto passed = std::ranges::find(one.passed_over(), init, &model::track_without_ads::init_hash);
+  return passed != one.passed_over().end() ? passed->cause() : new_to_creative;
 }
 
 void withdraw(model::advertising& all, int creative) {
@@ -37,6 +59,7 @@ void withdraw(model::advertising& all, int creative) {
   }
   one.clear_file_hash();
   one.clear_init_hashes();
+  one.clear_passed_over();
   one.clear_page_hashes();
   one.clear_bytes();
 }

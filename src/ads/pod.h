@@ -23,8 +23,15 @@ inline bool is_withdrawn(const model::creative& one) {
 
 /// Picture and sound do.
 bool carries_ads(const model::track& one);
-/// Whether it was encoded for every such track of the seal.
+/// Whether it was encoded for some rendition in the seal, and for some commentary if there are any.
 bool fits(const model::creative& one, const model::seal& sealed);
+
+/// Whether it fits, and was encoded for this track. Any other plays the match through a break.
+bool plays_in(const model::creative& one, const model::seal& sealed, track_id track);
+
+/// Why it was not encoded for this known track, as a clause. Empty if it was.
+std::string cause_to_go_without(const model::creative& one, const model::seal& sealed, track_id track);
+constexpr const char* new_to_creative = "its format is newer than a creative, which must be uploaded again";
 /// Leaves only what its counts need.
 void withdraw(model::advertising& all, int creative);
 

@@ -110,7 +110,8 @@ match_specimen specimen_order::assemble(const blob_table& read) const {
     const std::string& hash = model::init_hash(usual_, track);
     const std::string& init = bytes_of(read, hash);
     match.tracks.push_back({init, hash, segment_of(usual_, track, read),
-                            media::planned_bits_per_s(usual_, track, init), takes_bands_});
+                            media::planned_bits_per_s(usual_, track, init),
+                            takes_bands_ && model::without_bands(usual_, track).empty()});
     if (heard_.contains(track) &&
         std::ranges::any_of(media::read_format(init).streams, &media::stream_format::sound)) {
       std::string& sound = track == sound_track_ ? match.recent_sound : match.tracks.back().recent_sound;

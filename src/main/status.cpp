@@ -139,6 +139,9 @@ void print_match(const json& match) {
   }
   fmt::print("{}\n",
              state == "lagging" ? ". If the picture's delay has changed, PUT /v1/matches/{match}/delay" : "");
+  for (const json& missing : match.value("goes_without", json::array())) {
+    fmt::print("  {}\n", missing.get<std::string>());
+  }
 }
 
 void print_details(const json& status) {

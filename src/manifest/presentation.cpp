@@ -12,7 +12,7 @@
 #include "media/track_details.h"
 #include "model/key_schedule.h"
 #include "model/tracks.h"
-#include "pixels/layout.h"
+#include "pixels/base_track.h"
 
 namespace touchline::manifest {
 namespace {
@@ -52,7 +52,7 @@ rendition with_overlay(const feed::match& match, track_id id, const model::track
   const bit_rates own = rates_of(track);
   const std::uint64_t overlay =
       model::bits_per_s(metadata_bytes, usual_segment_ms(match)) +
-      (match.info.choices().pixels()
+      (match.info.choices().pixels() && track.without_bands().empty()
            ? pixels::band_bits_per_s(track.width(), match.newest_seal().duration_ms())
            : 0);
   return {id, track,
@@ -249,7 +249,9 @@ std::string folder_of(track_id id) {
 }
 
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published) {
-  return published && choices.pixels() ? share(pixels::composite_init(*published)) : std::move(published);
+  return published && choices.pixels() && !pixels::cause_to_go_without_bands(*published)
+             ? share(pixels::composite_init(*published))
+             : std::move(published);
 }
 
 }  // namespace touchline::manifest

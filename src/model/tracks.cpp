@@ -40,6 +40,7 @@ std::string codec_family(const track& one) {
 
 bool same_format(const track& a, const track& b) {
   return a.kind() == b.kind() && a.range() == b.range() &&
+         a.without_bands().empty() == b.without_bands().empty() &&
          (a.codecs() == b.codecs() || codec_family(a) == codec_family(b));
 }
 
@@ -69,6 +70,14 @@ bool has_track(const seal& sealed, track_id id) {
 
 bool is_separate_audio(const seal& sealed, track_id id) {
   return id != 0 && has_track(sealed, id) && is_audio(sealed.tracks(id));
+}
+
+const std::string& without_bands(const seal& sealed, track_id id) {
+  return (id < sealed.tracks_size() ? sealed.tracks(id) : sealed.sole_track()).without_bands();
+}
+
+bool has_bands(const catalogue& choices, const seal& sealed, track_id id) {
+  return choices.pixels() && !is_separate_audio(sealed, id) && without_bands(sealed, id).empty();
 }
 
 std::vector<std::string> base_hashes(const seal& sealed, track_id id) {
@@ -106,6 +115,9 @@ const std::string& init_hash(const seal& sealed, track_id id) {
 seal seal_of_track(const seal& sealed, track_id id) {
   seal one = sealed;
   one.clear_tracks();
+  if (const std::string& cause = without_bands(sealed, id); !cause.empty()) {
+    one.mutable_sole_track()->set_without_bands(cause);
+  }
   if (id != 0) {
     const track_media& media = sealed.tracks(id).media();
     one.clear_base_hash();

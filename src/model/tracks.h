@@ -23,7 +23,8 @@ bool is_audio(const Described& one) {
 /// Its codecs, less whatever may differ between the renditions that one decoder moves among.
 std::string codec_family(const track& one);
 
-/// Whether a player of one can decode and show the other: they agree in kind, codec family and range.
+/// Whether a player of one can decode and show the other: they agree in kind, codec family and range, and in
+/// whether they take bands.
 bool same_format(const track& a, const track& b);
 
 /// Whether they also serve the same purpose, so that one can stand in for the other.
@@ -43,6 +44,11 @@ bool has_track(const seal& sealed, track_id id);
 
 /// Sound in files of its own, which is the same for every viewer. Track 0 always carries the overlay.
 bool is_separate_audio(const seal& sealed, track_id id);
+
+/// Why the track has no bands, if its match has them. Empty if it has, or is sound.
+const std::string& without_bands(const seal& sealed, track_id id);
+
+bool has_bands(const catalogue& choices, const seal& sealed, track_id id);
 
 /// The blobs that, joined, are the track's base. Empty if it has none for this number.
 std::vector<std::string> base_hashes(const seal& sealed, track_id id);

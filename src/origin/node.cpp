@@ -249,6 +249,9 @@ class node {
                          .totals_as_of_ms = totals ? std::optional(totals->complete_as_of_ms) : std::nullopt,
                          .totals_final = totals && totals->is_final,
                          .counts_deliveries = model::counts_deliveries(head.info.choices())});
+      if (const auto& newest = figures.back().newest) {
+        figures.back().goes_without = admin::missing_features(head.info.choices(), *newest);
+      }
       figures.back().twin_takeovers = match.video().twin_takeovers();
       for (const overlay::event_source& each : match.events().sources()) {
         figures.back().event_feeds.push_back(

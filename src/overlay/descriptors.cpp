@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "model/tracks.h"
 #include "overlay/input/labels.h"
 #include "overlay/input/looks.h"
 #include "overlay/input/picture_choices.h"
@@ -207,8 +208,9 @@ std::vector<std::string> sponsor_members(const model::match_info& match, const m
 
 descriptors::descriptors(const model::match_info& match, const model::seal& sealed)
     : head_(fmt::format(R"({{"match":{},"segment":{},"time":{}{})", util::dump(match.name()), sealed.number(),
-                        sealed.time_ms(), match.choices().pixels() ? R"(,"compositor":"pixels")" : "")),
-      names_picture_(has_pictures(match.choices())),
+                        sealed.time_ms(),
+                        model::has_bands(match.choices(), sealed, 0) ? R"(,"compositor":"pixels")" : "")),
+      names_picture_(has_pictures(match.choices()) && model::without_bands(sealed, 0).empty()),
       sponsors_(sponsor_members(match, sealed)) {
   const model::catalogue& choices = match.choices();
   match_state state;

@@ -162,5 +162,30 @@ TEST(Plans, AreRefusedWithTheCause) {
   }
 }
 
+TEST(Creative, PlaysInTheTracksThatItKnowsWhileItKnowsSomePictureAndSomeSound) {
+  model::seal sealed;
+  sealed.set_init_hash("uhd");
+  for (const std::string name : {"uhd", "hd", "stereo", "5.1"}) {
+    model::track& track = *sealed.add_tracks();
+    track.set_kind(name.ends_with("hd") ? model::video_track : model::audio_track);
+    track.mutable_media()->set_init_hash(name);
+    track.mutable_media()->add_hashes("base");
+  }
+  model::creative one;
+  const auto tracks_with_it = [&] {
+    std::string found;
+    for (track_id track = 0; track < 5; ++track) {
+      found += plays_in(one, sealed, track) ? std::to_string(track) : "";
+    }
+    return found;
+  };
+  one.add_init_hashes("hd");
+  EXPECT_EQ(tracks_with_it(), "") << "every viewer would hear the match over it";
+  one.add_init_hashes("stereo");
+  EXPECT_EQ(tracks_with_it(), "12");
+  EXPECT_EQ(cause_to_go_without(one, sealed, 0), new_to_creative);
+  EXPECT_EQ(cause_to_go_without(one, sealed, 1), "");
+}
+
 }  // namespace
 }  // namespace touchline::ads

@@ -13,9 +13,9 @@ namespace {
 
 bool can_carry(const model::advertising& all, const model::seal& sealed, track_id track,
                const ad_window& due) {
-  return (track >= sealed.tracks_size() || ads::carries_ads(sealed.tracks(track))) &&
-         std::ranges::all_of(
-             due.shown(), [&](creative_id creative) { return ads::fits(all.creatives(creative), sealed); });
+  return std::ranges::all_of(due.shown(), [&](creative_id creative) {
+    return ads::plays_in(all.creatives(creative), sealed, track);
+  });
 }
 
 }  // namespace

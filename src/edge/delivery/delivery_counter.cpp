@@ -18,14 +18,16 @@ bool may_yet_close(const feed::match& match, segment_number number) {
   return number >= match.next() && match.info.ended_ms() == 0 && !match.info.deleted();
 }
 
-bool is_in_picture(const feed::match& match, const impression& shown) {
-  return match.info.choices().pixels() || ad_play::of(shown);
+bool is_in_picture(const feed::match& match, track_id track, const impression& shown) {
+  const auto held = match.info.choices().pixels() ? match.find_or_open(shown.segment) : nullptr;
+  return model::has_bands(match.info.choices(), held ? held->sealed : match.newest_seal(), track) ||
+         ad_play::of(shown);
 }
 
 }  // namespace
 
 std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown) {
-  if (!is_in_picture(*request.match, shown)) {
+  if (!is_in_picture(*request.match, request.track, shown)) {
     return nullptr;
   }
   const session_claims& claims = request.viewer->place.session;
@@ -40,9 +42,9 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
           expected = std::move(expected)] { note_arrived(key, run_id, part); };
 }
 
-void delivery_counter::count_redirect(const feed::match& match, const session_id& session,
+void delivery_counter::count_redirect(const feed::match& match, track_id track, const session_id& session,
                                       const impression& shown) {
-  if (is_in_picture(match, shown)) {
+  if (is_in_picture(match, track, shown)) {
     count(match.info.id(), session, shown);
   }
 }

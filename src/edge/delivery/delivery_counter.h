@@ -30,7 +30,8 @@ class delivery_counter {
   std::function<void()> callback_for(const segment_request& request, impression shown);
 
   /// The player was pointed to a CDN for that, and has gone on to the next segment.
-  void count_redirect(const feed::match& match, const session_id& session, const impression& shown);
+  void count_redirect(const feed::match& match, track_id track, const session_id& session,
+                      const impression& shown);
 
  private:
   using part_set = std::bitset<media::max_parts + 1>;

@@ -35,4 +35,10 @@ const model::seal& segment_request::seal_or_guess() const {
   return held ? held->sealed : match->newest_seal();
 }
 
+bool segment_request::has_bands_in(const content& shown) const {
+  const model::catalogue& choices = match->info.choices();
+  const auto held = choices.pixels() && segment_exists() ? seal() : nullptr;
+  return !shown.clean && model::has_bands(choices, held ? held->sealed : match->newest_seal(), track);
+}
+
 }  // namespace touchline::edge

@@ -84,9 +84,7 @@ struct segment_request : segment_ask {
         combination{.picture = shown.clean ? picture_choice::clean : picture_choice::cards});
   }
   [[nodiscard]] combination variant() const { return variant_in(shows); }
-  [[nodiscard]] bool has_bands_in(const content& shown) const {
-    return !is_audio() && !shown.clean && match->info.choices().pixels();
-  }
+  [[nodiscard]] bool has_bands_in(const content& shown) const;
   [[nodiscard]] bool has_bands() const { return has_bands_in(shows); }
   /// A first part draws the bands. The later ones only repeat them, unless they are asked to redraw.
   [[nodiscard]] bool may_repeat_bands() const { return part > 1 && has_bands(); }

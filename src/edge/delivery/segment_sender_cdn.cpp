@@ -90,7 +90,7 @@ void segment_sender::count_pointed(viewer_slot& viewer, const feed::match& match
   const std::optional<impression> shown = std::exchange(viewer.cdn.uncounted, std::nullopt);
   const std::optional<cdn_pointer>& pointer = viewer.cdn.video_pointed;
   if (shown && pointer && asked == pointer->to.number + 1 && edge_.cdn.pointers().works(pointer->at)) {
-    deliveries_.count_redirect(match, viewer.place.session.session, *shown);
+    deliveries_.count_redirect(match, pointer->to.track, viewer.place.session.session, *shown);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "ads/specimen.h"
 #include "ads/tracking.h"
 #include "media/unsupported.h"
+#include "model/tracks.h"
 #include "origin/ingest/requests/ad_requests.h"
 #include "origin/ingest/seals/seal_draft.h"
 #include "util/bytes.h"
@@ -33,15 +34,13 @@ encoded_upload encode(const std::string& file, const ads::specimen_order& order,
                       const std::function<bool()>& wanted) try {
   const ads::match_specimen match = order.assemble(blobs);
   const ads::prepared_creative made = ads::prepare(file, match, wanted);
-  if (!made.passed_over.empty()) {
-    throw media::unsupported("no ad can be encoded for one of its tracks, since " + made.passed_over.front().cause());
-  }
   encoded_upload upload{.slots_per_segment = made.slots_per_segment, .slot_s = made.slot_s};
   upload.record.set_slots(made.media.slots);
-  for (const ads::track_specimen& track : match.tracks) {
-    upload.record.add_init_hashes(track.init_hash);
-  }
+  upload.record.mutable_passed_over()->Assign(made.passed_over.begin(), made.passed_over.end());
   for (const ads::clip& clip : made.media.clips) {
+    if (std::ranges::count(upload.record.init_hashes(), clip.init_hash()) == 0) {
+      upload.record.add_init_hashes(clip.init_hash());
+    }
     for (std::string& page : ads::pages_of(clip)) {
       upload.record.set_bytes(upload.record.bytes() + page.size());
       upload.record.add_page_hashes(upload.pages.emplace_back(blob::of(std::move(page))).hash);
@@ -53,6 +52,15 @@ encoded_upload encode(const std::string& file, const ads::specimen_order& order,
 } catch (const std::exception& cause) {
   return {{503,
            fmt::format("This origin could not encode the ad: {}. Mend that, or try another.", cause.what())}};
+}
+
+bool has_seen_every_track(const model::creative& one, const model::seal& sealed) {
+  for (track_id track = 0; model::has_track(sealed, track); ++track) {
+    if (ads::cause_to_go_without(one, sealed, track) == ads::new_to_creative) {
+      return false;
+    }
+  }
+  return true;
 }
 
 class creative_upload final : public operation {
@@ -110,9 +118,9 @@ class creative_upload final : public operation {
         head.next() < *waits_until_ && cluster_time_ms() - recent.back().sealed_ms() < encoder_stopped_ms;
     ads::specimen_order order(head.info().choices(), std::move(recent));
     const model::advertising& all = head.info().choices().advertising();
-    if (const auto same = ads::find_creative(all, name_); same &&
-                                                          all.creatives(*same).file_hash() == file_hash_ &&
-                                                          ads::fits(all.creatives(*same), order.usual())) {
+    if (const auto same = ads::find_creative(all, name_);
+        same && all.creatives(*same).file_hash() == file_hash_ &&
+        has_seen_every_track(all.creatives(*same), order.usual())) {
       answer_if_fresh({200, util::dump(ads::creative_json(all, all.creatives(*same)))});
     } else if (!order.is_settled() && may_wait) {
       step_aside();

@@ -14,6 +14,9 @@ publish_result verify(const std::string& init, const std::string& base, bool mul
     return {422, *refusal};
   }
   try {
+    if (!multiplex && pixels::cause_to_go_without_bands(init)) {
+      return {};
+    }
     if (multiplex && !verifier) {
       verifier = std::make_shared<band_verifier>();
     }

@@ -6,6 +6,7 @@
 #include "media/multiplex.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
+#include "pixels/base_track.h"
 
 namespace touchline::origin {
 
@@ -31,7 +32,7 @@ void band_verifier::begin(const std::string& init, bool multiplex) {
     return;
   }
   for (media::separate_init& track : media::split_init(init)) {
-    if (track.video) {
+    if (track.video && !pixels::cause_to_go_without_bands(track.bytes)) {
       renditions_.emplace_back(track.id_in_multiplex, std::move(track.bytes));
     }
   }

@@ -64,6 +64,9 @@ model::track sole_track_of(const video_head& head, const media::segment_timing& 
   model::track track;
   if (head.encoders().tracks_size() == 1) {
     track = head.encoders().tracks(0).track();
+    if (track.media().init_hash() != head.init().hash()) {  // numbered segments have taken over
+      track.clear_without_bands();
+    }
     track.clear_media();
   }
   media::add_measures(track, timing, head.init().timescale());

@@ -6,6 +6,7 @@
 #include "media/late_start.h"
 #include "media/parts.h"
 #include "origin/encoder/identity.h"
+#include "origin/encoder/listings.h"
 #include "origin/encoder/parts.h"
 #include "origin/encoder/twins.h"
 #include "origin/ingest/uploads/encoder_requests.h"
@@ -27,6 +28,11 @@ constexpr std::array drop_cause_names{"standby", "no_video", "too_late", "part",
 prometheus::Counter& drops(const char* cause) {
   return util::counter("touchline_encoder_segments_dropped_total",
                        "Segments uploaded under hls/ that viewers do not get", {{"cause", cause}});
+}
+
+/// False if the status has it already.
+bool note_refusal(video_head& head, const std::string& message) {
+  return encoder::add_left_out(*head.mutable_encoders(), {"a track that got 422 (" + message + ")"});
 }
 
 }  // namespace
@@ -66,6 +72,14 @@ encoder_request::encoder_request(const publishing_context& context, std::string 
 
 publish_result encoder_request::accepted(int status) const {
   return {status, util::dump({{"match", match_name()}})};
+}
+
+std::optional<publish_result> encoder_request::refuse_track(head_draft& draft, const std::string& message) {
+  if (note_refusal(draft.head, message)) {
+    return publish_result{422, message};
+  }
+  answer({422, message});
+  return std::nullopt;
 }
 
 void encoder_request::settle(head_draft& draft) const {
@@ -148,6 +162,8 @@ bool encoder_request::seal_if_due(const match_metadata& match, head_draft draft,
     segment.planned_parts = planned;
     segment.opens = first_parts != nullptr;
     state.set_open_run(segment.opens ? state.active_run() : 0);
+  } else if (planned != 0) {
+    encoder::add_left_out(state, {"parts of tracks that come in separate uploads"});
   }
   seal(match, std::move(head), segment, [this, dropped = draft.dropped] { report(dropped); });
   return true;
@@ -265,6 +281,9 @@ void encoder_request::unstage(const match_metadata& match, const staged_segment&
   staged.erase(std::remove_if(staged.begin(), staged.end(),
                               [&segment](const auto& each) { return each.id() == segment.id(); }),
                staged.end());
+  if (refusal.status == 422) {
+    note_refusal(head, refusal.text);
+  }
   save(match, {std::move(head)}, refusal);
 }
 

@@ -45,6 +45,8 @@ class encoder_request : public sealing {
 
   [[nodiscard]] millis arrived_ms() const { return cluster_time_ms() - age_ms(); }
   [[nodiscard]] publish_result accepted(int status) const;
+  /// For add_to(). It gives 422, and the first time has the status say so, since few encoders show an answer.
+  std::optional<publish_result> refuse_track(head_draft& draft, const std::string& message);
   void settle(head_draft& draft) const;
   void report(const dropped_segments& dropped) const;
   void save(const match_metadata& match, head_draft draft, const publish_result& result);

@@ -70,7 +70,7 @@ class init_upload final : public encoder_request {
     if (head.info().ended_ms() != 0) {
       answer(known ? accepted(200) : match_has_ended(match));
     } else if (const auto unfit = unfitness(head.info().choices())) {
-      answer({422, *unfit});
+      return refuse_track(draft, *unfit);
     } else if ((known || !is_encrypted() || may_protect()) && is_secure(head)) {
       const encoder_init init = describe(head.info().choices());
       encoder::add_init(*head.mutable_encoders(), init);
@@ -101,7 +101,8 @@ class init_upload final : public encoder_request {
       if (!info || !media::read_init(*init_.bytes)) {
         return "This initialisation segment describes no track. Give ffmpeg -hls_segment_type fmp4.";
       }
-      if (auto unfit = check_init(choices, *each.init.bytes)) {
+      if (auto unfit =
+              check_init(choices, *each.init.bytes, !without_bands(choices, *each.init.bytes).empty())) {
         return unfit;
       }
     }
@@ -115,6 +116,7 @@ class init_upload final : public encoder_request {
           init.hash,
           media::read_init(*manifest::served_init(choices, init.bytes)).value_or(media::init_info{}));
       *described.mutable_details() = media::track_details(*init.bytes);
+      described.mutable_details()->set_without_bands(without_bands(choices, *init.bytes));
       return described;
     };
     encoder_init init =

@@ -9,6 +9,7 @@
 #include "origin/encoder/runs.h"
 #include "origin/encoder/twins.h"
 #include "origin/ingest/seals/uploaded_bases.h"
+#include "origin/ingest/seals/video_checks.h"
 #include "origin/ingest/uploads/encoder_request.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "pixels/verification.h"
@@ -42,6 +43,17 @@ void adopt_init_in_force(video_head& head, const staged_segment& segment) {
 bool starts_with_key_frames(std::string_view part) {
   return std::ranges::all_of(media::read_fragments(part).tracks,
                              &media::track_samples::starts_with_key_frame);
+}
+
+/// A segment does not say what its codec is, so only then can its slices be judged without its init.
+bool has_only_h264_bases(const encoder_state& state) {
+  const auto is_usual = [](const encoder_init& init) {
+    return !model::is_video(init) ||
+           (init.details().without_bands().empty() && init.codecs().find("avc") != std::string::npos);
+  };
+  return std::ranges::all_of(state.inits(), [&](const encoder_init& init) {
+    return init.members().empty() ? is_usual(init) : std::ranges::all_of(init.members(), is_usual);
+  });
 }
 
 /// Brings a segment, or as much of one as has come.
@@ -157,6 +169,8 @@ class media_upload : public encoder_request {
     return !answered() && secure_all(bases_.blobs) && fits;
   }
 
+  virtual void on_unfit(const publish_result& refusal) { answer(refusal); }
+
   /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due,
   /// and so are sound, whose picture may be yet to come, and a twin's copy, which is seldom used.
   bool fits_its_run(const match_metadata& match, encoder_state& state) {
@@ -169,7 +183,7 @@ class media_upload : public encoder_request {
     }
     own->set_verified_init(run->init().hash());
     return takes_bands(match, {run->init().hash(), encoder::is_multiplex(*run), base_, arrived_.verifier},
-                       [this](const publish_result& unfit) { answer(unfit); });
+                       [this](const publish_result& unfit) { on_unfit(unfit); });
   }
 
  private:
@@ -216,7 +230,7 @@ class segment_upload final : public media_upload {
       answer(encoder::run_with(stored, segment()) != nullptr && parts_kept(match) == 0
                  ? accepted(200)
                  : match_has_ended(match));
-    } else if (const auto unfit = match.video().info().choices().pixels()
+    } else if (const auto unfit = match.video().info().choices().pixels() && has_only_h264_bases(stored)
                                       ? pixels::check_slices(*base().bytes)
                                       : std::nullopt) {
       answer({422, *unfit});
@@ -253,6 +267,9 @@ class segment_upload final : public media_upload {
   }
 
   std::optional<publish_result> add_to(head_draft& draft, const match_metadata& match) override {
+    if (unfit_) {
+      return refuse_track(draft, *unfit_);
+    }
     if (const encoder_run* original = second_copy_of(match.video().encoders())) {
       answer(outcome_of_repeat(match, *original));
       return std::nullopt;
@@ -262,6 +279,7 @@ class segment_upload final : public media_upload {
         (state.staged_size() >= encoder::max_staged_segments && !has_room_once_settled(draft))) {
       return std::nullopt;
     }
+    const auto unstaged = checks_video(match.video().info().choices()) ? std::optional(draft) : std::nullopt;
     const staged_segment* own = stage(draft);
     if (own == nullptr) {
       return outcome_of_drop(match, draft);
@@ -270,6 +288,8 @@ class segment_upload final : public media_upload {
       step_aside();
     } else if (fits_and_is_secure(match, *draft.head.mutable_encoders())) {
       return outcome_of_staging(match, state);
+    } else if (unfit_) {
+      return refuse_track(draft = unstaged.value(), *unfit_);
     }
     return std::nullopt;
   }
@@ -364,6 +384,10 @@ class segment_upload final : public media_upload {
     const bool was_live = original.has_sealed() && span && span->start_ms() <= original.sealed().start_ms();
     return original.standby() && !was_live ? refusal_for(drop_cause::standby) : accepted(200);
   }
+
+  void on_unfit(const publish_result& refusal) override { unfit_ = refusal.text; }
+
+  std::optional<std::string> unfit_;
 };
 
 /// Its base is all the parts so far. If they cannot be sealed they are passed over, and come again with the
