@@ -8,11 +8,13 @@
 #include "media/h264/avc_track.h"
 #include "media/h264/slate_picture.h"
 #include "media/h264/slices.h"
+#include "media/hevc/slate_picture.h"
 #include "media/multiplex.h"
 #include "media/segment_template.h"
 #include "media/silence.h"
 #include "media/track_details.h"
 #include "media/unsupported.h"
+#include "media/video_track.h"
 #include "model/tracks.h"
 
 namespace touchline::media {
@@ -22,6 +24,9 @@ using sample_writer = std::function<void(std::string_view sample, std::string& o
 
 /// Parameter sets in a sample replace those that came before, as they do for a decoder.
 sample_writer slate_writer(std::string_view init) {
+  if (const located_track track = locate_video_track(init); track.codec == video_codec::hevc) {
+    return hevc::slate_writer(track.configuration);
+  }
   return [known = h264::parameter_sets_in(init)](std::string_view sample, std::string& out) mutable {
     std::vector<std::string_view> units = h264::split_sample(sample);
     units.insert(units.end(), known.begin(), known.end());

@@ -8,8 +8,8 @@
 
 namespace touchline::media {
 
-/// `segment` may be one part. Throws `unsupported` unless the video is progressive 8-bit H.264, and the sound
-/// AAC in mono, stereo or 5.1.
+/// `segment` may be one part. Throws `unsupported` unless the video is progressive 8-bit H.264 or HEVC in
+/// 4:2:0, and the sound AAC in mono, stereo or 5.1.
 std::string slate_of(std::string_view init, std::string_view segment);
 
 }  // namespace touchline::media

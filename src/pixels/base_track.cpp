@@ -115,7 +115,7 @@ class hevc_base final : public base_track {
         size_{composite_rows() * h264::macroblock_pixels, places.crop_bottom,
               hevc::level_for(stream.sequence, composite_rows() * h264::macroblock_pixels)},
         composite_(with_height(stream, size_.height)),
-        skipped_(composite_, rows / hevc_block_macroblocks) {}
+        skipped_(hevc::skipped_rows(composite_, rows / hevc_block_macroblocks)) {}
 
   [[nodiscard]] std::string resize(std::string_view init) const override {
     return media::with_configuration(init, hevc::resize_configuration(configuration_, size_),
@@ -162,7 +162,7 @@ class hevc_base final : public base_track {
   std::string configuration_;
   hevc::new_size size_;
   hevc::parameter_sets composite_;
-  hevc::skipped_rows skipped_;
+  hevc::written_rows skipped_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "media/hevc/configuration.h"
 #include "media/hevc/slices.h"
 #include "media/segment_template.h"
+#include "media/slate.h"
 #include "media/unsupported.h"
 #include "media/video_track.h"
 
@@ -47,7 +48,7 @@ void check_added(const std::string& sample, hevc::slice_header sibling, const he
 }
 
 void check_slice(std::string_view nal, const hevc::parameter_sets& stream,
-                 const hevc::skipped_rows& skipped) {
+                 const hevc::written_rows& skipped) {
   const auto sibling = unless_refused([&] { return hevc::read_slice_header(nal, {&stream, 1}); });
   if (!sibling || sibling->dependent) {
     return;
@@ -73,6 +74,7 @@ void fuzz_one(std::string_view input) {
   }
   const hevc::parameter_sets& stream = streams->front();
   unless_refused([&] { return hevc::level_for(stream.sequence, 768); });
+  unless_refused([input] { return media::slate_of(input, input); });
   check_resizing(input, track->configuration, stream);
   const std::uint32_t first_row = std::max(stream.sequence.rows(), 3U) - 3;
   const auto skipped = unless_refused([&] { return hevc::skipped_rows(stream, first_row); });

@@ -56,6 +56,28 @@ TEST_P(slate, stands_in_for_one_segment_and_leaves_every_time_and_other_frame_as
   EXPECT_EQ(sound.find_first_not_of('\0'), std::string::npos);
 }
 
+TEST(slate_of, hevc_is_a_plain_ground_that_leaves_every_other_frame_as_it_was) {
+  for (const std::string options :
+       {"tu-intra-depth=3:weightb=1",
+        "ctu=32:min-cu-size=16:no-wpp=1:qp=30:repeat-headers=1 -pix_fmt yuv420p10",
+        "ctu=64:max-tu-size=16:tu-intra-depth=3:scaling-list=default"}) {
+    const testing::hls_output real = encode_hls(
+        "-f lavfi -i testsrc2=s=202x138:r=5:d=6 -c:v libx265 -preset veryfast -forced-idr 1 -x265-params "
+        "log-level=none:pools=2:open-gop=0:" +
+        options);
+    const std::string blank = slate_of(real.init, real.segments[1]);
+    constexpr std::size_t luma_bytes = std::size_t{202} * 138;
+    const auto lumas = [&real](const std::string& second) {
+      return decoded(real.init + real.segments[0] + second + real.segments[2],
+                     "-fps_mode passthrough -sws_dither none -vf format=yuv420p,extractplanes=y -f rawvideo");
+    };
+    std::string expected = lumas(real.segments[1]);
+    expected.replace(10 * luma_bytes, 10 * luma_bytes, 10 * luma_bytes, 32);
+    const std::string got = lumas(blank);
+    EXPECT_TRUE(got == expected) << options << ": " << static_cast<int>(got.at(10 * luma_bytes));
+  }
+}
+
 /// An edge reserves its link for the match's segments, and cannot send a slate by the CDN.
 TEST(slate_of, known_issue_it_is_larger_than_a_segment_of_thin_video) {
   const testing::hls_output real = encode_hls(match_of("testsrc", "640x360") + "-an -c:v libx264 -crf 28");

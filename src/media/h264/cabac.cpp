@@ -53,6 +53,19 @@ void cabac_writer::decision(cabac_context& context, bool bin) {
   renormalise();
 }
 
+void cabac_writer::bypass(bool bin) {
+  low_ = (2 * low_) + (bin ? range_ : 0);
+  if (low_ >= 1024) {
+    low_ -= 1024;
+    put(true);
+  } else if (low_ < 512) {
+    put(false);
+  } else {
+    low_ -= 512;
+    ++outstanding_;
+  }
+}
+
 void cabac_writer::terminate(bool bin) {
   range_ -= 2;
   if (bin) {

@@ -1,4 +1,5 @@
 // The arithmetic coder of CABAC (ITU-T H.264, 9.3.4), for the few slices that are written without an encoder.
+// HEVC has the same.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +23,7 @@ struct cabac_context {
 class cabac_writer {
  public:
   void decision(cabac_context& context, bool bin);
+  void bypass(bool bin);
   /// After true, which ends a slice or comes before raw samples, only finish() may be called.
   void terminate(bool bin);
   std::string finish() { return out_.finish(false); }

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <utility>
 
 #include "media/box_writer.h"
-#include "media/h264/cabac.h"
+#include "media/hevc/block_writer.h"
 #include "media/unsupported.h"
 
 namespace touchline::media::hevc {
@@ -205,39 +204,14 @@ bit_writer entry_points_of(std::span<const std::string> rows, const picture_para
   return out;
 }
 
-/// From the standard's initValue (9.3.2.2).
-h264::cabac_context context_from(int value) {
-  return {((value >> 4) * 5) - 45, ((value & 15) << 3) - 16};
-}
-
-/// Tables 9-6 and 9-8. P and B slices start these alike.
-struct skip_contexts {
+/// Tables 9-6 and 9-8. P and B slices start these contexts alike.
+struct skipped_units {
+  std::uint32_t top;  // the slice's first line
   h264::cabac_context split = context_from(107);
   std::array<h264::cabac_context, 3> skipped{context_from(197), context_from(185), context_from(201)};
-};
 
-struct skip_writer {
-  const sequence_parameters& sps;
-  std::uint32_t top;  // the slice's first line
-  h264::cabac_writer coder;
-  skip_contexts contexts;
-
-  /// A block is split only where it crosses the picture's edge, so no neighbour is ever split further.
-  // NOLINTNEXTLINE(misc-no-recursion): it is three deep at most
-  void write(std::uint32_t x, std::uint32_t y, std::uint32_t size) {
-    if (x >= sps.width || y >= sps.height) {
-      return;
-    }
-    if (x + size > sps.width || y + size > sps.height) {
-      for (const std::uint32_t quarter : {0U, 1U, 2U, 3U}) {
-        write(x + (quarter % 2 * size / 2), y + (quarter / 2 * size / 2), size / 2);
-      }
-      return;
-    }
-    if (size > 1U << sps.tools.min_coding_block) {
-      coder.decision(contexts.split, false);
-    }
-    coder.decision(contexts.skipped.at((x > 0 ? 1 : 0) + (y > top ? 1 : 0)), true);
+  void write(h264::cabac_writer& coder, coding_block at) {
+    coder.decision(skipped.at((at.x > 0 ? 1 : 0) + (at.y > top ? 1 : 0)), true);
   }
 };
 
@@ -304,37 +278,22 @@ void append_intra_slice(std::string& out, slice_header sibling, const parameter_
   append_slice(out, sibling, stream, escaped(data.bytes));
 }
 
-// With wavefronts each row is coded apart, from the contexts that the row above had after two blocks (9.3.1).
-skipped_rows::skipped_rows(const parameter_sets& stream, std::uint32_t first_row)
-    : address(first_row * stream.sequence.columns()) {
-  const auto& [sps, pps] = stream;
-  require(!pps.tools.tiles && !pps.tools.lossless_blocks, "it has tiles or lossless blocks");
-  require(first_row < sps.rows(), "it has too few rows");
-  const std::uint32_t size = 1U << sps.tools.tree_block;
-  skip_writer writer{.sps = sps, .top = first_row * size};
-  skip_contexts for_next_row;
-  std::vector<std::string> rows;
-  for (std::uint32_t row = first_row; row < sps.rows(); ++row) {
-    for (std::uint32_t column = 0; column < sps.columns(); ++column) {
-      writer.write(column * size, row * size, size);
-      for_next_row = column == 1 ? writer.contexts : for_next_row;
-      writer.coder.terminate(row + 1 == sps.rows() && column + 1 == sps.columns());
-    }
-    if (row + 1 == sps.rows()) {
-      rows.push_back(escaped(writer.coder.finish()));
-    } else if (pps.tools.wavefronts) {
-      writer.coder.terminate(true);
-      rows.push_back(escaped(std::exchange(writer.coder, {}).finish()));
-      writer.contexts = for_next_row;
-    }
-  }
-  entry_points = entry_points_of(rows, pps);
-  for (const std::string& row : rows) {
-    data += row;
-  }
+written_rows skipped_rows(const parameter_sets& stream, std::uint32_t first_row) {
+  return {stream, first_row,
+          write_rows(stream, first_row, skipped_units{first_row << stream.sequence.tools.tree_block})};
 }
 
-void skipped_rows::append(std::string& out, slice_header sibling, const parameter_sets& stream) const {
+written_rows::written_rows(const parameter_sets& stream, std::uint32_t first_row,
+                           std::vector<std::string> rows)
+    : address(first_row * stream.sequence.columns()) {
+  for (std::string& row : rows) {
+    row = escaped(row);
+    data += row;
+  }
+  entry_points = entry_points_of(rows, stream.picture);
+}
+
+void written_rows::append(std::string& out, slice_header sibling, const parameter_sets& stream) const {
   sibling.address = address;
   sibling.cabac_init = false;
   sibling.merge_candidates = 1;

@@ -63,10 +63,9 @@ void append_slice(std::string& out, const slice_header& header, const parameter_
 void append_intra_slice(std::string& out, slice_header sibling, const parameter_sets& stream,
                         std::uint32_t address, const slice_data& data);
 
-/// The data of a P or B slice in which every block, from one row to the picture's end, stays as it is in the
-/// reference pictures. They must hold the same there, and must not have moved it.
-struct skipped_rows {
-  skipped_rows(const parameter_sets& stream, std::uint32_t first_row);
+/// The data of a slice that block_writer.h has made.
+struct written_rows {
+  written_rows(const parameter_sets& stream, std::uint32_t first_row, std::vector<std::string> rows);
 
   /// Appends it as a slice of the same picture and type as `sibling`.
   void append(std::string& out, slice_header sibling, const parameter_sets& stream) const;
@@ -75,5 +74,9 @@ struct skipped_rows {
   bit_writer entry_points;
   std::string data;
 };
+
+/// For a P or B slice in which every block, from one row to the picture's end, stays as it is in the
+/// reference pictures. They must hold the same there, and must not have moved it.
+written_rows skipped_rows(const parameter_sets& stream, std::uint32_t first_row);
 
 }  // namespace touchline::media::hevc
