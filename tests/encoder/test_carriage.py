@@ -109,7 +109,7 @@ class Carriage(SourceCase):
 
     def test_what_cannot_be_carried_is_in_the_status(self) -> None:
         for options, phrase in {
-            "-color_trc smpte2084": "HDR (not tone-mapped)",
+            "-color_trc smpte2084": "HDR (tone-mapped to SDR)",
             "-color_primaries smpte432": "wide colour gamut (not converted)",
             "-color_trc linear": "transfer function linear (not converted)",
             "-colorspace ycgco": "colour matrix ycgco (not converted)",

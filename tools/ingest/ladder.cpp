@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -45,23 +46,25 @@ std::vector<rung> usual_rungs(int source_height) {
 
 /// Those that would be upscaled become one rung of the source's size.
 std::vector<rung> requested_rungs(std::vector<rung> rungs, int source_height) {
-  std::ranges::sort(rungs, {}, &rung::height);
+  const auto place = [](const rung& each) { return std::pair(!each.hevc, each.height); };
+  std::ranges::sort(rungs, {}, place);
   for (rung& each : rungs) {
     if (each.height > source_height) {
       log::warn("a rung is larger than the input, and is lowered to its size",
                 {{"rung", each.height}, {"input", source_height}});
-      each = {source_height};
+      each = {.height = source_height, .hevc = each.hevc};
     }
   }
-  const auto repeats = std::ranges::unique(rungs, {}, &rung::height);
+  const auto repeats = std::ranges::unique(rungs, {}, place);
   rungs.erase(repeats.begin(), repeats.end());
   std::ranges::reverse(rungs);
   return rungs;
 }
 
-/// 3 Mbit/s at 720p25. Twice the pixels or frames take less than twice the bits.
-int usual_kbit_s(int height, frame_rate rate) {
-  const double kbit_s = 3000 * std::pow(height / 720.0, 1.6) * std::sqrt(rate.value() / 25);
+/// 3 Mbit/s at 720p25. Twice the pixels or frames take less than twice the bits, and HEVC a third fewer.
+int usual_kbit_s(const rung& which, frame_rate rate) {
+  const double kbit_s =
+      (which.hevc ? 2000 : 3000) * std::pow(which.height / 720.0, 1.6) * std::sqrt(rate.value() / 25);
   return std::max(static_cast<int>(std::lround(kbit_s / 10)) * 10, min_kbit_s);
 }
 
@@ -91,8 +94,9 @@ std::vector<sound_label> choose_commentaries(const source_info& source, const la
 /// In parts, all tracks of a segment are one upload.
 void check_total_rate(const ladder& plan, int max_kbit_s) {
   int kbit_s = commentary_kbit_s * static_cast<int>(plan.commentaries.size());
+  kbit_s += plan.surround ? surround_kbit_s : 0;
   for (const rung& each : plan.rungs) {
-    kbit_s += each.kbit_s * plan.bases_a_rung();
+    kbit_s += each.kbit_s * plan.bases_of(each);
   }
   if (kbit_s > max_kbit_s) {
     throw std::runtime_error(
@@ -104,16 +108,25 @@ void check_total_rate(const ladder& plan, int max_kbit_s) {
 
 }  // namespace
 
+model::video_range parse_range(const std::string& text) {
+  model::video_range range = model::sdr_range;
+  if (!model::video_range_Parse(text + "_range", &range)) {
+    throw std::runtime_error(fmt::format("'{}' is not a dynamic range. Give sdr, hlg or pq", text));
+  }
+  return range;
+}
+
 rung parse_rung(const std::string& text) {
-  const std::pair<std::string, std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 1));
-  rung parsed;
+  absl::string_view size = text;
+  rung parsed{.hevc = absl::ConsumeSuffix(&size, ":hevc")};
+  const std::pair<std::string, std::string> fields = absl::StrSplit(size, absl::MaxSplits(':', 1));
   if (!absl::SimpleAtoi(fields.first, &parsed.height) || parsed.height < min_height ||
       parsed.height > max_height || parsed.height % 2 != 0 ||
       (!fields.second.empty() &&
        (!absl::SimpleAtoi(fields.second, &parsed.kbit_s) || parsed.kbit_s < min_kbit_s))) {
     throw std::runtime_error(
         fmt::format("'{}' is not a rung. Give an even height from {} to {}, and perhaps a rate of {} kbit/s "
-                    "or more: 720:3000",
+                    "or more, and the codec: 720:3000, or 2160:20000:hevc",
                     text, min_height, max_height, min_kbit_s));
   }
   return parsed;
@@ -135,7 +148,9 @@ ladder plan_ladder(const source_info& source, const ladder_options& options) {
               .pixels = options.pixels,
               .whole_playlists = options.whole_playlists,
               .uncropped = options.uncropped,
-              .clean_bases = options.clean_bases};
+              .clean_bases = options.clean_bases,
+              .range = options.range.value_or(source.range)};
+  plan.surround = options.surround && !plan.commentaries.empty();
   plan.rate.seconds *= std::llround(std::ceil(source.rate.value() / max_frames_a_second));
   plan.segment_frames = std::max<std::int64_t>(std::llround(options.segment_s * plan.rate.value()), 1);
 
@@ -143,17 +158,23 @@ ladder plan_ladder(const source_info& source, const ladder_options& options) {
   const int source_height = std::max(frame_height(source), options.pixels ? min_height : 0);
   plan.rungs =
       options.rungs.empty() ? usual_rungs(source_height) : requested_rungs(options.rungs, source_height);
+  if (options.range && std::ranges::none_of(plan.rungs, &rung::hevc)) {
+    throw std::runtime_error("a dynamic range is only for HEVC rungs. Give one, such as 2160:20000:hevc");
+  }
   // A segment may also spend the encoder's buffer, which holds one second.
   const auto max_kbit_s = static_cast<int>(max_segment_kbit / (options.segment_s + 1));
-  const int max_rung_kbit_s = max_kbit_s / plan.bases_a_rung();
   for (rung& each : plan.rungs) {
+    const int max_rung_kbit_s = max_kbit_s / plan.bases_of(each);
+    if (each.hevc && options.pixels && each.height < 2 * min_height) {
+      throw std::runtime_error("bands need 360 lines in HEVC. Give a higher rung, or leave it in H.264");
+    }
     if (each.kbit_s > max_rung_kbit_s) {
       throw std::runtime_error(
           fmt::format("at {} kbit/s a segment could pass 8 MiB. Stay within {}, or shorten the segments",
                       each.kbit_s, max_rung_kbit_s));
     }
     if (each.kbit_s == 0) {
-      each.kbit_s = std::min(usual_kbit_s(each.height, plan.rate), max_rung_kbit_s);
+      each.kbit_s = std::min(usual_kbit_s(each, plan.rate), max_rung_kbit_s);
     }
   }
   if (options.parts > 1) {

@@ -14,14 +14,19 @@ namespace touchline::ingest {
 struct rung {
   int height = 0;  // of the 16:9 frame that the picture is fitted into
   int kbit_s = 0;  // 0 in a request: the usual rate for that height
+  bool hevc = false;
 
   bool operator==(const rung&) const = default;
 };
 
-/// "720", or "720:3000" with the rate in kbit/s. Throws if it is neither.
+/// "720", or "720:3000" with the rate in kbit/s, and then perhaps ":hevc". Throws if it is none of those.
 rung parse_rung(const std::string& text);
 
+/// "sdr", "hlg" or "pq". Throws if it is none of those.
+model::video_range parse_range(const std::string& text);
+
 constexpr int commentary_kbit_s = 128;
+constexpr int surround_kbit_s = 384;
 
 struct ladder_options {
   std::vector<rung> rungs;             // empty: the source's size, up to 1080, and two or three below it
@@ -34,8 +39,10 @@ struct ladder_options {
   /// whole ladder's segment to 8 MiB. Turn it on for HD video whose viewers use the player module. See
   /// journal/streamed-segments.md.
   bool whole_playlists = false;
-  bool uncropped = true;     // bands are to hide none of the play
-  bool clean_bases = false;  // each rung is encoded a second time, with no room for bands
+  bool uncropped = true;                    // bands are to hide none of the play
+  bool clean_bases = false;                 // each rung is encoded a second time, with no room for bands
+  std::optional<model::video_range> range;  // of the HEVC rungs, in place of the source's own
+  bool surround = false;                    // the first commentary is also to be in 5.1
 };
 
 /// For viewers' playlists: two segments, or one and 4 s if that is less. Many players start three target
@@ -45,7 +52,7 @@ int target_duration_s(const ladder_options& options);
 
 struct ladder {
   source_info source;
-  std::vector<rung> rungs;  // highest first
+  std::vector<rung> rungs;  // those in H.264 and then those in HEVC, each from the highest
   std::vector<sound_label> commentaries;
   frame_rate rate;
   std::int64_t segment_frames = 0;
@@ -54,10 +61,18 @@ struct ladder {
   bool whole_playlists = false;
   bool uncropped = true;
   bool clean_bases = false;
+  model::video_range range = model::sdr_range;  // of the HEVC rungs
+  bool surround = false;                        // the last commentary is the first again, in 5.1
 
+  [[nodiscard]] model::video_range range_of(const rung& which) const {
+    return which.hevc ? range : model::sdr_range;
+  }
+  [[nodiscard]] bool is_surround(std::size_t commentary) const {
+    return surround && commentary + 1 == commentaries.size();
+  }
   /// Of the commentaries, with commas between them.
   [[nodiscard]] std::string languages() const;
-  [[nodiscard]] int bases_a_rung() const { return clean_bases ? 2 : 1; }
+  [[nodiscard]] int bases_of(const rung& which) const { return clean_bases && !which.hevc ? 2 : 1; }
   [[nodiscard]] bool is_low_latency() const { return in_parts() && !whole_playlists; }
   [[nodiscard]] bool in_parts() const { return part_frames != 0; }
   /// To declare for a segment of this length. One part would make it a whole segment.

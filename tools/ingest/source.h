@@ -36,6 +36,7 @@ struct source_info {
   std::vector<sound_label> sounds;
   bool live = false;        // so more streams may come
   bool rate_known = false;  // otherwise the picture had not started, and `rate` is a guess
+  model::video_range range = model::sdr_range;
 };
 
 /// Shaped like a BCP 47 tag or an ISO 639-2 code, and so safe in a muxer's options and in a playlist.

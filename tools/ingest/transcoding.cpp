@@ -20,6 +20,7 @@ std::string to_argument(const transcoding_job& job) {
     wire::job::rung& added = *message.add_rungs();
     added.set_height(each.height);
     added.set_kbit_s(each.kbit_s);
+    added.set_hevc(each.hevc);
   }
   message.mutable_languages()->Add(job.ladder.languages.begin(), job.ladder.languages.end());
   message.set_segment_s(job.ladder.segment_s);
@@ -28,6 +29,10 @@ std::string to_argument(const transcoding_job& job) {
   message.set_whole_playlists(job.ladder.whole_playlists);
   message.set_uncropped(job.ladder.uncropped);
   message.set_clean_bases(job.ladder.clean_bases);
+  message.set_surround(job.ladder.surround);
+  if (job.ladder.range) {
+    message.set_range(*job.ladder.range);
+  }
   if (job.delay_ms) {
     message.set_delay_ms(*job.delay_ms);
   }
@@ -52,7 +57,11 @@ transcoding_job from_argument(std::string_view argument) {
                                  .clean_bases = message.clean_bases()},
                       .delay_ms = message.has_delay_ms() ? std::optional(message.delay_ms()) : std::nullopt};
   for (const wire::job::rung& each : message.rungs()) {
-    job.ladder.rungs.push_back({each.height(), each.kbit_s()});
+    job.ladder.rungs.push_back({each.height(), each.kbit_s(), each.hevc()});
+  }
+  job.ladder.surround = message.surround();
+  if (message.has_range()) {
+    job.ladder.range = static_cast<model::video_range>(message.range());
   }
   return job;
 }

@@ -32,6 +32,7 @@ struct ingest_options {
   ingest::input_options input;
   ingest::ladder_options ladder;
   std::vector<std::string> rungs;
+  std::optional<std::string> hdr;
   std::optional<millis> delay_ms;
   bool any_caller = false;
   bool end_match = false;
@@ -40,6 +41,9 @@ struct ingest_options {
 ingest::ladder_options choose_ladder(const ingest_options& options, const destination& to) {
   ingest::ladder_options ladder = options.ladder;
   std::ranges::transform(options.rungs, std::back_inserter(ladder.rungs), ingest::parse_rung);
+  if (options.hdr) {
+    ladder.range = ingest::parse_range(*options.hdr);
+  }
   const overlay::parsed_catalogue catalogue = overlay::parse_catalogue(to.call("GET", ""));
   if (!catalogue.error.empty()) {
     throw std::runtime_error("the origin's answer is not a match's catalogue: " + catalogue.error);
@@ -110,8 +114,11 @@ action declare_ingest(CLI::App& app) {
   app.add_flag("--any-caller", options->any_caller,
                "Put whoever reaches the input's port on air, with no key");
   app.add_option("--input-option", options->input.ffmpeg, "NAME=VALUE, for the demuxer: stream_loop=-1");
-  app.add_option("--rungs", options->rungs, "Heights, each perhaps with its kbit/s: 1080,720:2500,360")
+  app.add_option("--rungs", options->rungs,
+                 "Heights, each perhaps with its kbit/s and codec: 2160:20000:hevc,720:2500,360")
       ->delimiter(',');
+  app.add_option("--hdr", options->hdr, "The HEVC rungs' dynamic range, if not the input's: hlg, pq or sdr");
+  app.add_flag("--surround", options->ladder.surround, "Also carry the first commentary in 5.1, as E-AC-3");
   app.add_option("--segment-seconds", options->ladder.segment_s, "The length of a segment")
       ->capture_default_str()
       ->check(CLI::Range(1.0, 6.0));

@@ -1,6 +1,6 @@
-// One commentary, from decoded sound of any format to stereo frames with no holes. The picture's clock drives
-// it: sound that has not come a little after its picture is replaced by silence, so that nothing waits for
-// it.
+// One commentary, from decoded sound of any format to stereo or 5.1 frames with no holes. The picture's clock
+// drives it: sound that has not come a little after its picture is replaced by silence, so that nothing waits
+// for it.
 #pragma once
 
 #include <optional>
@@ -12,10 +12,15 @@
 
 namespace touchline::ingest {
 
+enum class channels : std::uint8_t {
+  stereo,    // in AAC's frames
+  surround,  // in those of E-AC-3. Stereo sound goes to the front pair
+};
+
 class commentary {
  public:
   /// `number` is for the log.
-  explicit commentary(std::size_t number) : number_(number) {}
+  explicit commentary(std::size_t number, channels wanted = channels::stereo);
 
   /// False if it cannot be converted.
   bool add(AVFrame& sound, AVCodecID codec);
@@ -31,9 +36,11 @@ class commentary {
   void note(bool sounding);
 
   std::size_t number_;
+  AVChannelLayout layout_;
+  int frame_samples_;
   av::resampler resampler_;
   std::optional<downmix> downmix_;
-  sound_buffer buffer_;
+  std::vector<sound_buffer> pairs_;  // of channels, which are all written together
   /// AAC's first frame precedes the sound. Making room for it spares the edit list that would shift every
   /// part from its place in the playlist, where hls.js then waits for sound that it already has.
   std::int64_t taken_ = samples_a_frame;

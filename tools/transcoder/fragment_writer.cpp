@@ -31,10 +31,18 @@ fragment_writer::fragment_writer(std::span<const av::codec> encoders, std::int64
     if (encoder->codec_type == AVMEDIA_TYPE_VIDEO) {
       state_rates(*stream, encoder->bit_rate, segment_us);
     }
+    if (encoder->codec_id == AV_CODEC_ID_HEVC) {
+      stream->codecpar->codec_tag = MKTAG('h', 'v', 'c', '1');  // Apple's players take no other
+    }
   }
   // Sound can start after 0, and keeps its timestamps. So the init is the same whenever the encoder started.
-  av::dictionary options(
-      {{"movflags", "frag_custom+frag_discont+empty_moov+default_base_moof"}, {"use_editlist", "0"}});
+  // E-AC-3 is described by its first frame, so the init then waits for that.
+  const bool waits =
+      std::ranges::any_of(encoders, [](const av::codec& each) { return each->codec_id == AV_CODEC_ID_EAC3; });
+  av::dictionary options;
+  options.set("use_editlist", "0");
+  options.set("movflags", std::string("frag_custom+frag_discont+empty_moov+default_base_moof") +
+                              (waits ? "+delay_moov" : ""));
   context->avoid_negative_ts = AVFMT_AVOID_NEG_TS_MAKE_NON_NEGATIVE;
   open_buffer();
   av::check(avformat_write_header(context, options.get()), "start the output");
@@ -76,6 +84,11 @@ std::string fragment_writer::cut(std::int64_t time, AVRational time_base) {
       av_packet_rescale_ts(packet, each.time_base, context_->streams[packet->stream_index]->time_base);
       av::check(av_write_frame(context_.get(), packet), "write a frame");
     }
+  }
+  if (init_.empty()) {
+    av::check(av_write_frame(context_.get(), nullptr), "describe the tracks");
+    init_ = take_buffer();
+    open_buffer();
   }
   av::check(av_write_frame(context_.get(), nullptr), "end a fragment");
   return take_buffer();

@@ -14,6 +14,7 @@ class fragment_writer {
   /// One track for each encoder, which must outlive it.
   fragment_writer(std::span<const av::codec> encoders, std::int64_t segment_us);
 
+  /// After the first cut().
   [[nodiscard]] const std::string& init() const { return init_; }
   /// Its times are in its encoder's time base.
   void add(std::size_t track, av::packet packet);

@@ -37,7 +37,7 @@ muxer::muxer(ladder plan, const rung_frames& first, file_callback on_file)
     add_rung(plan_.rungs[index], encodings[index], *first[index]);
   }
   for (std::size_t index = 0; index < plan_.commentaries.size(); ++index) {
-    add_commentary();
+    add_commentary(plan_.is_surround(index));
   }
   const std::size_t usual = encoders_.size();
   for (std::size_t index = rungs; index < encodings.size(); ++index) {
@@ -66,7 +66,7 @@ void muxer::add_rung(const rung& which, const pixels::base_encoding& encoding, c
   }
   encoder->width = first.width;
   encoder->height = first.height;
-  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
+  encoder->pix_fmt = static_cast<AVPixelFormat>(first.format);
   encoder->sample_aspect_ratio = {1, 1};
   av_reduce(&encoder->framerate.num, &encoder->framerate.den, plan_.rate.frames, plan_.rate.seconds, INT_MAX);
   encoder->time_base = av_inv_q(encoder->framerate);
@@ -76,13 +76,13 @@ void muxer::add_rung(const rung& which, const pixels::base_encoding& encoding, c
   add_track(std::move(encoder), options);
 }
 
-void muxer::add_commentary() {
-  av::codec encoder = make_encoder("aac");
+void muxer::add_commentary(bool surround) {
+  av::codec encoder = make_encoder(surround ? "eac3" : "aac");
   encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
   encoder->sample_rate = sample_rate;
-  av_channel_layout_default(&encoder->ch_layout, 2);
+  av_channel_layout_from_mask(&encoder->ch_layout, surround ? AV_CH_LAYOUT_5POINT1 : AV_CH_LAYOUT_STEREO);
   encoder->time_base = {1, sample_rate};
-  encoder->bit_rate = commentary_kbit_s * 1000;
+  encoder->bit_rate = (surround ? surround_kbit_s : commentary_kbit_s) * std::int64_t{1000};
   av::dictionary options;
   options.set("aac_coder", "fast");
   add_track(std::move(encoder), options);
@@ -184,10 +184,6 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
   const bool starts = sent_frames_ == segment.first_frame;
   const bool ends = is_last || end_frame == segment.end_frame();
   const bool is_first = sent_frames_ == 0;
-  if (is_first) {
-    send_for_each_track(
-        [this](std::size_t track) { return init_file(plan_, track, writers_[track].init()); });
-  }
   const bool has_filler =
       std::erase_if(unsent_filler_, [end_frame](std::int64_t frame) { return frame < end_frame; }) > 0;
   const std::set<std::size_t> muted = take_muted(end_frame);
@@ -206,6 +202,10 @@ void muxer::cut(std::int64_t end_frame, bool is_last) {
     if (!file.bytes.empty() || !starts) {  // the last segment can be too short for any sound
       files.push_back(std::move(file));
     }
+  }
+  if (is_first) {
+    send_for_each_track(
+        [this](std::size_t track) { return init_file(plan_, track, writers_[track].init()); });
   }
   for (hls_file& file : files) {
     file.with_next = &file != &files.back();

@@ -50,7 +50,7 @@ class muxer {
 
  private:
   void add_rung(const rung& which, const pixels::base_encoding& encoding, const AVFrame& first);
-  void add_commentary();
+  void add_commentary(bool surround);
   void add_track(av::codec encoder, av::dictionary& options);
   void add_writers(std::span<const av::codec> encoders, std::deque<fragment_writer>& to) const;
   void write(std::size_t track, av::packet packet);

@@ -20,6 +20,7 @@ struct picture_format {
   AVColorRange range = AVCOL_RANGE_UNSPECIFIED;
   bool fields = false;  // each picture is half of a frame
   orientation turned;
+  model::video_range dynamic_range = model::sdr_range;
 
   static picture_format of(const AVFrame& picture, const stream_format& stream, orientation turned);
   /// Adds the size as it is displayed. Two fields count as one frame.
@@ -27,8 +28,8 @@ struct picture_format {
   bool operator==(const picture_format&) const = default;
 };
 
-/// Of each rung, and then of each one's clean base if it has that. A rung's size is fixed by the source's
-/// first shape, and any later shape is fitted within it.
+/// Of each rung, and then of each one's clean base if it has that, which only those in H.264 do. A rung's
+/// size is fixed by the source's first shape, and any later shape is fitted within it.
 std::vector<pixels::base_encoding> encodings_of(const ladder& plan);
 
 /// One frame for each of those.

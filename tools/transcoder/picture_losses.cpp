@@ -46,9 +46,11 @@ void note_losses(const AVStream& picture, omissions& left_out) {
   }
 }
 
-void note_losses(const AVFrame& picture, omissions& left_out) {
+void note_losses(const AVFrame& picture, bool keeps_hdr, omissions& left_out) {
   if (std::ranges::count(hdr_transfers, picture.color_trc) > 0) {
-    left_out.add("HDR (not tone-mapped)");
+    if (!keeps_hdr) {
+      left_out.add("HDR (tone-mapped to SDR)");
+    }
   } else if (std::ranges::count(wide_primaries, picture.color_primaries) > 0) {
     left_out.add("wide colour gamut (not converted)");
   }

@@ -8,7 +8,7 @@ namespace touchline::ingest {
 
 /// As its container describes it.
 void note_losses(const AVStream& picture, omissions& left_out);
-/// As it was decoded.
-void note_losses(const AVFrame& picture, omissions& left_out);
+/// As it was decoded. `keeps_hdr` is whether any rung is in HDR.
+void note_losses(const AVFrame& picture, bool keeps_hdr, omissions& left_out);
 
 }  // namespace touchline::ingest

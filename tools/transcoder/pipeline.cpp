@@ -28,7 +28,7 @@ constexpr std::int64_t max_padding_us = 200'000;
 
 void log_plan(const ladder& plan) {
   const auto describe = [](std::string* text, const rung& each) {
-    *text += fmt::format("{}:{}", each.height, each.kbit_s);
+    *text += fmt::format("{}:{}{}", each.height, each.kbit_s, each.hevc ? ":hevc" : "");
   };
   log::info("encoding", {{"input", fmt::format("{:.0f}x{}", plan.source.width, plan.source.height)},
                          {"live", plan.source.live},
@@ -38,7 +38,7 @@ void log_plan(const ladder& plan) {
                          {"languages", plan.languages()},
                          {"parts", plan.in_parts() ? plan.parts_in(plan.segment_frames) : 1},
                          {"pixels", plan.pixels},
-                         {"bases", plan.bases_a_rung()}});
+                         {"bases", plan.bases_of(plan.rungs.front())}});
 }
 
 int decoder_threads(const transcoding_job& job, frame_rate rate) {
@@ -71,9 +71,15 @@ void pipeline::run() {
                          std::bind_front(&pipeline::add_picture, this));
   const std::size_t count =
       job_.ladder.languages.empty() ? source_.sounds.size() : job_.ladder.languages.size();
+  if (job_.ladder.surround && count > 0) {
+    surround_.emplace(1, channels::surround);
+  }
   for (std::size_t index = 0; index < count; ++index) {
     commentaries_.emplace_back(index + 1);
     decoders_.emplace_back(1, left_out_, [this, index](AVFrame& sound, const stream_format& stream) {
+      if (index == 0 && surround_) {
+        surround_->add(sound, stream.codec->codec_id);
+      }
       if (!commentaries_[index].add(sound, stream.codec->codec_id)) {
         left_out_.add(
             fmt::format("sound of {} channels at {} Hz", sound.ch_layout.nb_channels, sound.sample_rate));
@@ -159,9 +165,14 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     }
     format.describe(source_);
     plan_ = plan_ladder(source_, job_.ladder);
-    if (plan_.rungs.size() + plan_.commentaries.size() > max_tracks) {
-      plan_.commentaries.resize(max_tracks - std::min(plan_.rungs.size(), max_tracks));
+    const std::size_t others = plan_.rungs.size() + (plan_.surround ? 1 : 0);
+    if (others + plan_.commentaries.size() > max_tracks) {
+      plan_.commentaries.resize(max_tracks - std::min(others, max_tracks));
       left_out_.add(fmt::format("audio streams beyond {} tracks in all", max_tracks));
+    }
+    plan_.surround = plan_.surround && !plan_.commentaries.empty();
+    if (plan_.surround) {
+      plan_.commentaries.push_back(plan_.commentaries.front());
     }
     log_plan(plan_);
   }
@@ -175,7 +186,7 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     }
     filter_.emplace(format, plan_);
   }
-  note_losses(picture, left_out_);
+  note_losses(picture, plan_.range_of(plan_.rungs.back()) != model::sdr_range, left_out_);
   if (format.turned.is_askew) {
     left_out_.add("rotation by other than right angles");
   }
@@ -297,8 +308,9 @@ void pipeline::encode_frame() {
 
 void pipeline::encode_sound(bool ending) {
   for (std::size_t index = 0; index < plan_.commentaries.size(); ++index) {
-    while (const av::frame frame = commentaries_[index].take(start_us_, length_us(), ending)) {
-      if (source_.live && commentaries_[index].was_muted()) {
+    commentary& heard = plan_.is_surround(index) ? surround_.value() : commentaries_[index];
+    while (const av::frame frame = heard.take(start_us_, length_us(), ending)) {
+      if (source_.live && heard.was_muted()) {
         muxer_->mark_muted(plan_.rungs.size() + index, frame->pts);
       }
       muxer_->add(plan_.rungs.size() + index, frame.get());

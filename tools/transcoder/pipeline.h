@@ -55,6 +55,7 @@ class pipeline {
   source_info source_;
   std::deque<decoder> decoders_;  // by track
   std::vector<commentary> commentaries_;
+  std::optional<commentary> surround_;  // the first of them again
   caption_queue captions_;
   picture_digester digester_;
   subtitle_queue subtitles_;
