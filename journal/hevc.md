@@ -62,3 +62,15 @@ since its first pictures after a break would refer to ones that were not sent. T
 
 H.264's sign is drawn in raw samples, which x265's streams do not allow. Encoding a whole UHD picture on an edge would stall it, so the HEVC slate is written by hand, and is plain:
 one coefficient darkens the first block, and every other block copies its neighbours.
+
+## What was measured
+
+These are single runs on a busy machine, with synthetic video.
+
+| Bases | Segments | Result | Most added to one |
+|---|---|---|---|
+| 360p HLG at 40 and at 300 kbit/s, 50 frames each | 250 | The play is exact, and libde265 gives the same samples as ffmpeg | 3.6 kB, 10 slices |
+| 2160p HLG, 4 frames each | 4 | The same | 11 kB, in 30 slices with the base's |
+
+Drawing and encoding a viewer's changed bands took about 13 ms of processor time at 360p, and 210 ms at 2160p. `every-screen.toml` kept every promise for 1,000 viewers through a lost site.
+Not measured: 1,000 segments, real football, and the cost of `ingest` or of verification at 2160p50.

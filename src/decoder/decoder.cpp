@@ -1,4 +1,5 @@
-// The module that decodes H.264, HEVC and AAC with libavcodec, for origins and rehearsals to verify segments.
+// The module that decodes H.264, HEVC and sound with libavcodec, for origins and rehearsals to verify
+// segments.
 extern "C" {
 #include <libavcodec/avcodec.h>
 }
@@ -55,12 +56,14 @@ decoded_picture summarise(const AVFrame& frame, int split, bool first) {
     const auto black = static_cast<Sample>((plane == 0 ? 16 : 128) << extra_bits);
     for (int line = 0; line < frame.height >> shift; ++line) {
       const std::span samples(
-          reinterpret_cast<const Sample*>(std::span(frame.data)[plane] + (std::ptrdiff_t{line} * std::span(frame.linesize)[plane])),
+          reinterpret_cast<const Sample*>(std::span(frame.data)[plane] +
+                                          (std::ptrdiff_t{line} * std::span(frame.linesize)[plane])),
           frame.width >> shift);
       std::uint64_t& hash = line < split >> shift ? picture.above : picture.below;
       hash = XXH3_64bits_withSeed(samples.data(), samples.size_bytes(), hash);
       if (first && plane == 0 && line >= split) {
-        std::ranges::transform(samples, std::back_inserter(picture.luma_below), [](Sample each) { return static_cast<char>(each >> extra_bits); });
+        std::ranges::transform(samples, std::back_inserter(picture.luma_below),
+                               [](Sample each) { return static_cast<char>(each >> extra_bits); });
       }
       if (line + 1 == split >> shift) {
         picture.black_at_split &= std::ranges::count(samples, black) == std::ssize(samples);
@@ -75,8 +78,8 @@ class session final : public stream_decoder {
   /// Each thread after the first holds back one picture.
   session(const media::located_track& track, int split, int threads)
       : split_(split),
-        context_(avcodec_alloc_context3(
-            avcodec_find_decoder(track.codec == media::video_codec::hevc ? AV_CODEC_ID_HEVC : AV_CODEC_ID_H264))) {
+        context_(avcodec_alloc_context3(avcodec_find_decoder(
+            track.codec == media::video_codec::hevc ? AV_CODEC_ID_HEVC : AV_CODEC_ID_H264))) {
     const std::string_view configuration = track.configuration;
     check(context_ != nullptr);
     context_->extradata =
@@ -97,8 +100,11 @@ class session final : public stream_decoder {
 
   /// An empty sample is the end. False after an error.
   bool send(std::string_view sample, std::vector<decoded_picture>& out) {
-    return decode_sample(*context_, sample,
-                         [&](const AVFrame& frame) { out.push_back(frame.format == AV_PIX_FMT_YUV420P10 ? summarise<std::uint16_t>(frame, split_, out.empty()) : summarise<std::uint8_t>(frame, split_, out.empty())); });
+    return decode_sample(*context_, sample, [&](const AVFrame& frame) {
+      out.push_back(frame.format == AV_PIX_FMT_YUV420P10
+                        ? summarise<std::uint16_t>(frame, split_, out.empty())
+                        : summarise<std::uint8_t>(frame, split_, out.empty()));
+    });
   }
 
  private:
@@ -129,7 +135,7 @@ class avcodec_decoder final : public decoder {
   [[nodiscard]] std::vector<float> decode_sound(std::span<const std::string_view> frames, int sample_rate,
                                                 int channels) const override {
     const owned<AVCodecContext, avcodec_free_context> context(
-        avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_AAC)));
+        avcodec_alloc_context3(avcodec_find_decoder(channels != 0 ? AV_CODEC_ID_AAC : AV_CODEC_ID_EAC3)));
     check(context != nullptr);
     context->sample_rate = sample_rate;
     av_channel_layout_default(&context->ch_layout, channels);

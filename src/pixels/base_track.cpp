@@ -19,7 +19,8 @@ namespace h264 = media::h264;
 namespace hevc = media::hevc;
 using media::require;
 
-constexpr const char* other_parameter_sets = "its parameter sets differ from those of the initialisation segment";
+constexpr const char* other_parameter_sets =
+    "its parameter sets differ from those of the initialisation segment";
 
 void append_unit(std::string& out, std::string_view nal) {
   media::append_number(out, nal.size(), 4);
@@ -95,7 +96,8 @@ layout layout_for(const hevc::parameter_sets& stream) {
   require(sps.height == (places.play_rows + places.guard()) * h264::macroblock_pixels &&
               sps.width == places.coded_width() && sps.crop[0] + sps.crop[2] + sps.crop[3] == 0,
           "its size leaves no room for them");
-  require(sps.columns() * hevc_block_macroblocks == places.columns, "its coding tree blocks are not 32 pixels");
+  require(sps.columns() * hevc_block_macroblocks == places.columns,
+          "its coding tree blocks are not 32 pixels");
   require(!sps.fields, "it is interlaced");
   require(sps.colour.is_usual(), "it is neither BT.709 nor HDR in BT.2020, in limited range");
   return places;
@@ -132,8 +134,9 @@ class hevc_base final : public base_track {
         only = hevc::read_slice_header(nal, {&composite_, 1});
         append_unit(out, nal);
       } else if (!only && type <= hevc::nal_type::pps) {
-        require(type == hevc::nal_type::vps || std::ranges::count(hevc::units_in(configuration_, type), nal) > 0,
-                other_parameter_sets);
+        require(
+            type == hevc::nal_type::vps || std::ranges::count(hevc::units_in(configuration_, type), nal) > 0,
+            other_parameter_sets);
         append_unit(out, hevc::resize_unit(nal, size_));
       } else if (!only && (type == hevc::nal_type::delimiter || type == hevc::nal_type::prefix_sei)) {
         append_unit(out, nal);
@@ -151,7 +154,8 @@ class hevc_base final : public base_track {
                     const slice_data& data) const override {
     const std::uint32_t address = ((rows + row) / hevc_block_macroblocks * composite_.sequence.columns()) +
                                   (column / hevc_block_macroblocks);
-    hevc::append_intra_slice(out, std::get<hevc::slice_header>(picture.last_slice), composite_, address, data);
+    hevc::append_intra_slice(out, std::get<hevc::slice_header>(picture.last_slice), composite_, address,
+                             data);
   }
 
   void append_repeat(std::string& out, const base_picture& picture) const override {
@@ -166,6 +170,15 @@ class hevc_base final : public base_track {
 };
 
 }  // namespace
+
+layout layout_of(std::string_view init) {
+  const media::located_track track = media::locate_video_track(init);
+  if (track.codec == media::video_codec::h264) {
+    return layout(h264::read_avc_track(init).stream.sequence.width());
+  }
+  const auto [sps, pps] = hevc::read_configuration(track.configuration).front();
+  return layout(sps.visible_width(), hevc_format{sps.tools, pps.tools, sps.colour});
+}
 
 std::unique_ptr<const base_track> read_base_track(std::string_view init) {
   const media::located_track track = media::locate_video_track(init);

@@ -30,8 +30,8 @@ using added_type_rule = std::function<slice_type(slice_type own, bool is_referen
 
 class base_track {
  public:
-  base_track(std::uint32_t track_id, layout of_composite, std::uint32_t own_rows)
-      : id(track_id), places(std::move(of_composite)), rows(own_rows) {}
+  base_track(std::uint32_t track_id, const layout& of_composite, std::uint32_t own_rows)
+      : id(track_id), places(of_composite), rows(own_rows) {}
   virtual ~base_track() = default;
 
   /// `init` is the one that it was read from.
@@ -51,6 +51,9 @@ class base_track {
   layout places;
   std::uint32_t rows;  // of macroblocks
 };
+
+/// Of a base, or of the composite that is made from one.
+layout layout_of(std::string_view init);
 
 /// Throws if the initialisation segment shows that the video cannot take bands.
 std::unique_ptr<const base_track> read_base_track(std::string_view init);

@@ -6,8 +6,9 @@
 //     the bands    side by side: the score, the stats layer's label and its figures, and the sponsor
 //     the margin   a black band, which keeps their words inside the safe areas of EBU R 95
 //
-// All of it follows from the width and the codec, so that a 16:9 rendition comes out at its usual size. In HEVC
-// a slice is made of blocks of 2x2 macroblocks, so every edge is on one of those, and the black rows are more.
+// All of it follows from the width and the codec, so that a 16:9 rendition comes out at its usual size. In
+// HEVC a slice is made of blocks of 2x2 macroblocks, so every edge is on one of those, and the black rows are
+// more.
 #pragma once
 
 #include <array>
@@ -62,6 +63,7 @@ struct layout {
   /// Throws media::unsupported below min_width, or twice that in HEVC.
   explicit layout(std::uint32_t visible_width, std::optional<hevc_format> if_hevc = std::nullopt);
 
+  [[nodiscard]] media::signal_type colour() const { return hevc ? hevc->colour : media::signal_type{}; }
   // In macroblocks.
   [[nodiscard]] std::uint32_t block() const { return hevc ? hevc_block_macroblocks : 1; }
   [[nodiscard]] std::uint32_t guard() const;

@@ -1,5 +1,5 @@
-// Drawing and decoding need over a hundred shared libraries, so they are modules, and so is x265, which is under the GPL (util/modules.h). Their
-// functions may be called from many threads, and throw if they fail.
+// Drawing and decoding need over a hundred shared libraries, so they are modules, and so is x265, which is
+// under the GPL (util/modules.h). Their functions may be called from many threads, and throw if they fail.
 #pragma once
 
 #include <cstdint>
@@ -62,7 +62,7 @@ class decoder {
                                                             int split) const = 0;
   [[nodiscard]] virtual std::unique_ptr<stream_decoder> open(const media::located_track& track,
                                                              int split) const = 0;
-  /// The first channel of frames of AAC-LC. It stops at the first error.
+  /// The first channel of frames of AAC-LC, or of E-AC-3 if `channels` is 0. It stops at the first error.
   [[nodiscard]] virtual std::vector<float> decode_sound(std::span<const std::string_view> frames,
                                                         int sample_rate, int channels) const = 0;
 };

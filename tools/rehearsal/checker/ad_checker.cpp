@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "ads/pod.h"
+#include "media/ac3.h"
 #include "media/fmp4.h"
-#include "media/h264/slices.h"
 #include "media/init_format.h"
 #include "media/segment_template.h"
 #include "media/silence.h"
@@ -22,10 +22,9 @@ namespace {
 std::uint64_t digest_of_play(std::span<const std::string_view> frames) {
   std::uint64_t digest = 0;
   for (const std::string_view frame : frames) {
-    const auto units = media::h264::split_sample(frame);
-    const auto play = std::ranges::find_if(units, media::h264::is_slice);
-    media::require(play != units.end(), "it has an empty frame");
-    digest = digest_of(*play, digest);
+    const std::vector<std::string_view> slices = slices_in(frame);
+    media::require(!slices.empty(), "it has an empty frame");
+    digest = digest_of(slices.front(), digest);
   }
   return digest;
 }
@@ -120,7 +119,9 @@ std::optional<violation> ad_checker::check_sound(std::string_view sound, const a
   const std::vector<std::string_view> frames = media::samples_of(sound, format.track_id);
   const std::vector<float> levels = pixels::load_decoder().decode_sound(
       frames, static_cast<int>(format.timescale), static_cast<int>(format.aac_channels));
-  media::require(levels.size() == frames.size() * media::aac_frame_samples, "its sound does not decode");
+  media::require(levels.size() == frames.size() * (format.aac_channels != 0 ? media::aac_frame_samples
+                                                                            : media::ac3_frame_samples),
+                 "its sound does not decode");
   // Sound is cut a little apart from the picture, and fades, so only the middle half of a second is judged.
   const std::size_t quarter = format.timescale / 4;
   for (std::uint32_t slot = 0; ((4 * slot) + 3) * quarter <= levels.size(); ++slot) {

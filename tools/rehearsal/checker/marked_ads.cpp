@@ -7,11 +7,13 @@
 #include <array>
 #include <cmath>
 #include <filesystem>
+#include <ranges>
 #include <utility>
 
 #include "ctl/child_process.h"
-#include "media/h264/avc_track.h"
 #include "media/unsupported.h"
+#include "pixels/base_track.h"
+#include "pixels/graphics_colour.h"
 #include "pixels/modules.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -71,14 +73,17 @@ std::vector<marked_ad> encode_marked_ads(double break_s) {
 }
 
 std::optional<ad_second> read_ad_mark(std::string_view init, std::string_view key_frame) {
-  const media::h264::avc_track track = media::h264::read_avc_track(init);
-  const std::size_t width = track.stream.sequence.width();
-  const auto pictures =
-      pixels::load_decoder().decode(media::locate_video_track(init), {&key_frame, 1}, static_cast<int>(width / 8));
+  const pixels::layout places = pixels::layout_of(init);
+  const std::size_t width = places.width;
+  const auto pictures = pixels::load_decoder().decode(media::locate_video_track(init), {&key_frame, 1},
+                                                      static_cast<int>(width / 8));
   media::require(pictures.size() == 1, "it does not decode");
   const auto digit_at = [&](std::size_t percent) {
     const double luma = static_cast<unsigned char>(pictures.front().luma_below.at(width * percent / 100));
-    return std::lround((luma - black_luma) / luma_step) - 1;
+    return std::ranges::min(std::views::iota(-1, base), {}, [&](int digit) {
+      const auto grey = static_cast<std::uint32_t>((digit + 1) * luma_step * 255 / 219);
+      return std::abs(luma - pixels::convert_colour(grey * 0x010101, places.colour()).luma);
+    });
   };
   const std::array digits{digit_at(41), digit_at(50), digit_at(59)};
   if (std::ranges::max(digits) < 0) {

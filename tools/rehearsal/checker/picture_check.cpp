@@ -6,12 +6,14 @@
 #include <array>
 #include <cmath>
 
-#include "media/h264/avc_track.h"
+#include "media/fmp4.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
 #include "overlay/phrases.h"
 #include "pixels/band_cache.h"
 #include "pixels/band_content.h"
+#include "pixels/base_track.h"
+#include "pixels/graphics_colour.h"
 #include "pixels/modules.h"
 #include "util/bytes.h"
 
@@ -26,12 +28,6 @@ using util::json;
 /// of text is three times as far from its background.
 constexpr double max_luma_error = 56;
 
-/// BT.709, in limited range.
-double luma_of(std::uint32_t rgb) {
-  const auto level = [rgb](int shift) { return static_cast<double>((rgb >> shift) & 0xff); };
-  return 16 + (219.0 / 255 * ((0.2126 * level(16)) + (0.7152 * level(8)) + (0.0722 * level(0))));
-}
-
 /// `luma` is the picture from the top of the strip down.
 double largest_error(band_slot slot, const json& content, const pixels::layout& places,
                      std::string_view luma) {
@@ -40,16 +36,19 @@ double largest_error(band_slot slot, const json& content, const pixels::layout& 
   const std::size_t width = std::size_t{where.columns} * macroblock_pixels;
   double largest = 0;
   for (std::size_t at = 0; at < drawn.pixels.size(); ++at) {
-    const std::size_t line = (std::size_t{pixels::strip_rows + where.row} * macroblock_pixels) + (at / width);
-    const std::size_t left = ((line * places.columns) + where.column) * macroblock_pixels;
-    const auto shown = static_cast<unsigned char>(luma.at(left + (at % width)));
-    largest = std::max(largest, std::abs(shown - luma_of(drawn.pixels[at])));
+    const std::size_t line = (std::size_t{places.strip() + where.row} * macroblock_pixels) + (at / width);
+    const std::size_t x = (std::size_t{where.column} * macroblock_pixels) + (at % width);
+    if (x < places.coded_width()) {
+      const auto shown = static_cast<unsigned char>(luma.at((line * places.coded_width()) + x));
+      largest =
+          std::max(largest, std::abs(shown - pixels::convert_colour(drawn.pixels[at], places.colour()).luma));
+    }
   }
   return largest;
 }
 
 int top_of_strip(const pixels::layout& places) {
-  return static_cast<int>((places.play_rows + pixels::guard_rows) * macroblock_pixels);
+  return static_cast<int>((places.play_rows + places.guard()) * macroblock_pixels);
 }
 
 std::vector<pixels::decoded_picture> decode(std::string_view init,
@@ -93,16 +92,14 @@ std::string_view name_of(band_slot slot) {
 
 std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init,
                                                     const std::vector<std::string_view>& samples) {
-  const media::h264::avc_track track = media::h264::read_avc_track(init);
-  return digests_of_play(decode(init, samples, top_of_strip(pixels::layout(track.stream.sequence.width()))));
+  return digests_of_play(decode(init, samples, top_of_strip(pixels::layout_of(init))));
 }
 
 std::optional<violation> check_pictures(const picture_sample& sample) {
   try {
-    const media::h264::avc_track track = media::h264::read_avc_track(sample.init);
-    const pixels::layout places(track.stream.sequence.width());
-    media::require(track.stream.sequence.rows ==
-                       places.play_rows + pixels::guard_rows + pixels::strip_rows + places.band_rows,
+    const media::located_track track = media::locate_video_track(sample.init);
+    const pixels::layout places = pixels::layout_of(sample.init);
+    media::require(media::read_init(sample.init).value_or(media::init_info{}).height == places.height(),
                    "its initialisation segment has no room for the bands");
     std::vector<std::string_view> samples = media::samples_of(sample.video, track.id);
     if (!sample.base_pictures && !samples.empty()) {

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "media/h264/avc_track.h"
 #include "media/init_format.h"
+#include "pixels/base_track.h"
 #include "rehearsal/checker/latency_checker.h"
 #include "rehearsal/checker/picture_check.h"
 #include "util/bytes.h"
@@ -23,12 +25,17 @@ std::array<std::uint64_t, slots + 1> digests_by_slot(const spliced_video& video,
                                                      const pixels::layout& places) {
   std::array<std::uint64_t, slots + 1> digests{};
   digests.back() = video.later_digest;
-  for (const auto& [first_macroblock, digest] : video.key_frame) {
-    const std::uint32_t column = first_macroblock % places.columns;
-    const std::uint32_t row = first_macroblock / places.columns;
+  const std::uint32_t block = places.block();
+  const std::uint32_t first_band_row = places.play_rows + places.guard() + places.strip();
+  const std::uint32_t columns = places.columns / block;
+  const auto address_bits = std::bit_width((columns * (first_band_row + places.band_rows) / block) - 1);
+  for (const auto& [place, digest] : video.key_frame) {
+    const std::uint32_t address = places.hevc ? place >> (24 - address_bits) : place;
+    const std::uint32_t column = address % columns * block;
+    const std::uint32_t row = address / columns * block;
     const auto* const slot = std::ranges::find_if(pixels::band_slots, [&](band_slot each) {
       const pixels::area where = places.area_of(each);
-      const std::uint32_t top = places.play_rows + pixels::guard_rows + pixels::strip_rows + where.row;
+      const std::uint32_t top = first_band_row + where.row;
       return column == where.column && row >= top && row < top + where.rows;
     });
     std::uint64_t& sum = digests.at(slot - pixels::band_slots.begin());
@@ -61,8 +68,12 @@ const std::string& track_checker::published_init(std::size_t track) const {
       .init();
 }
 
-std::uint32_t track_checker::width_of(std::uint32_t rendition) const {
-  return pixels::width_for_height(ladder_.rungs.at(rendition).height);
+const pixels::layout& track_checker::layout_of(std::uint32_t rendition) {
+  const auto known = layouts_.find(rendition);
+  return (known != layouts_.end()
+              ? known
+              : layouts_.emplace(rendition, pixels::layout_of(published_init(rendition))).first)
+      ->second;
 }
 
 std::optional<violation> track_checker::check_video(cached_overlay& overlay, const wire::segment& published) {
@@ -70,8 +81,8 @@ std::optional<violation> track_checker::check_video(cached_overlay& overlay, con
   auto found = std::ranges::find(published.renditions(), overlay.base_digest,
                                  clean ? &wire::track::clean : &wire::track::digest);
   if (found == published.renditions().end() && !clean && overlay.spliced && overlay.unlike_any_whole &&
-      overlay.base) {
-    // The rungs' slice headers are all read alike.
+      overlay.base && !ladder_.rungs.front().hevc) {
+    // The slice headers of the rungs in H.264 are all read alike, and those in HEVC are never rewritten.
     const auto stream = media::h264::read_first_stream(published_init(0));
     found = std::ranges::find(published.renditions(), digest_of_slice_data(*overlay.base, stream),
                               &wire::track::slice_data);
@@ -99,7 +110,7 @@ std::optional<violation> track_checker::check_ads(cached_overlay& overlay, const
 }
 
 std::optional<violation> track_checker::compare_bands(const cached_overlay& overlay, segment_number number) {
-  const auto digests = digests_by_slot(*overlay.spliced, pixels::layout(width_of(overlay.rendition)));
+  const auto digests = digests_by_slot(*overlay.spliced, layout_of(overlay.rendition));
   const auto choices = choices_by_slot(overlay.verdict->choice);
   if (std::ranges::count(digests, 0) > 0) {
     return violation{topic::bytes, "its picture lacks a band"};

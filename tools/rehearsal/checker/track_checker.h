@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "pixels/layout.h"
 #include "rehearsal/checker/ad_checker.h"
 #include "rehearsal/checker/match_key.h"
 #include "rehearsal/scenario/scenario.h"
@@ -75,7 +76,7 @@ class track_checker {
 
   /// The renditions come first, and then the commentaries.
   [[nodiscard]] const std::string& published_init(std::size_t track) const;
-  [[nodiscard]] std::uint32_t width_of(std::uint32_t rendition) const;
+  const pixels::layout& layout_of(std::uint32_t rendition);
   std::optional<violation> compare_bands(const cached_overlay& overlay, segment_number number);
   std::optional<violation> check_commentary(const commentary_answer& answer);
 
@@ -83,6 +84,7 @@ class track_checker {
   const match_facts& facts_;
   counters& results_;
   ladder_settings ladder_;
+  std::map<std::uint32_t, pixels::layout> layouts_;  // by rendition
   ad_checker ads_{facts_};
   std::map<segment_number, absl::flat_hash_map<band_key, std::uint64_t>> bands_;
   std::deque<commentary_answer> commentaries_;

@@ -1,9 +1,10 @@
 #include "rehearsal/checker/track_digests.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "media/fmp4.h"
-#include "media/h264/slices.h"
+#include "media/hevc/slices.h"
 #include "media/segment_template.h"
 #include "media/unsupported.h"
 #include "rehearsal/checker/feed_log.h"
@@ -12,19 +13,27 @@
 namespace touchline::rehearsal {
 namespace {
 
-/// The play and the guard.
+/// The play and the guard, in H.264. In HEVC they are one slice.
 constexpr int base_slices = 2;
+
+/// By the second byte of its first unit, which in HEVC is the layer and sub-layer. None of the units that
+/// x264 puts first has that value there.
+bool is_hevc(std::string_view sample) {
+  return sample.size() > 5 && sample[5] == 1;
+}
+
+std::uint32_t place_of(std::string_view slice, bool hevc) {
+  media::h264::bit_reader in(slice);
+  return hevc ? in.skip(18).skip_codes(1).bits(24) : in.skip(8).ue();
+}
 
 void read_picture(std::string_view sample, bool first, spliced_video& video) {
   int slices = 0;
-  for (const std::string_view nal : media::h264::split_sample(sample)) {
-    if (!media::h264::is_slice(nal)) {
-      continue;
-    }
-    if (++slices <= base_slices) {
+  for (const std::string_view nal : slices_in(sample)) {
+    if (++slices <= (is_hevc(sample) ? 1 : base_slices)) {
       video.base_digest = digest_of(nal, video.base_digest);
     } else if (first) {
-      video.key_frame.push_back({media::h264::bit_reader(nal.substr(1)).ue(), digest_of(nal)});
+      video.key_frame.push_back({place_of(nal, is_hevc(sample)), digest_of(nal)});
     } else {
       video.later_digest = digest_of(nal, video.later_digest);
     }
@@ -40,6 +49,13 @@ std::uint64_t read_timing(std::string_view segment, std::uint32_t track_id) {
 }
 
 }  // namespace
+
+std::vector<std::string_view> slices_in(std::string_view sample) {
+  std::vector<std::string_view> units = media::h264::split_sample(sample);
+  const auto is_slice = is_hevc(sample) ? media::hevc::is_slice : media::h264::is_slice;
+  std::erase_if(units, std::not_fn(is_slice));
+  return units;
+}
 
 std::uint64_t digest_of_timing(std::string_view segment, std::uint32_t track_id) {
   try {

@@ -1,4 +1,4 @@
-// What a track's segment holds, whichever way its boxes were written. H.264 with bands is told apart into the
+// What a track's segment holds, whichever way its boxes were written. Video with bands is told apart into the
 // encoder's slices and the edge's, without decoding it.
 #pragma once
 
@@ -14,7 +14,9 @@ namespace touchline::rehearsal {
 constexpr int frames_a_second = 25;
 
 struct added_slice {
-  std::uint32_t first_macroblock = 0;
+  /// In H.264 its first macroblock. In HEVC the 24 bits that begin with its address, whose width is not known
+  /// here.
+  std::uint32_t place = 0;
   std::uint64_t digest = 0;
 };
 
@@ -24,6 +26,9 @@ struct spliced_video {
   std::vector<added_slice> key_frame;  // what was added to the first picture
   std::uint64_t later_digest = 0;      // of what was added to the others
 };
+
+/// Of a sample from the rehearsal's own encoders, whose NAL units tell their codec.
+std::vector<std::string_view> slices_in(std::string_view sample);
 
 /// Of its start, its length and its number of samples. 0 unless it is an fMP4 segment with that track.
 std::uint64_t digest_of_timing(std::string_view segment, std::uint32_t track_id = 1);

@@ -7,6 +7,7 @@
 
 #include "ctl/child_process.h"
 #include "media/box_writer.h"
+#include "media/colour.h"
 #include "media/fmp4.h"
 #include "media/h264/avc_track.h"
 #include "media/multiplex.h"
@@ -15,6 +16,7 @@
 #include "media/segment_template.h"
 #include "media/silence.h"
 #include "pixels/base_encoding.h"
+#include "pixels/base_track.h"
 #include "pixels/further_bases.h"
 #include "pixels/layout.h"
 #include "rehearsal/checker/feed_log.h"
@@ -35,19 +37,29 @@ constexpr int segment_s = segment_period_ms / 1000;
 constexpr segment_number clip_segments = 4;
 constexpr segment_number listed_segments = 5;
 
+pixels::base_encoding encoding_for(const ingest::rung& which, model::video_range range, bool clean) {
+  if (!which.hevc) {
+    return clean ? pixels::clean_encoding_for(which.height) : pixels::base_encoding_for(which.height);
+  }
+  pixels::base_encoding encoding =
+      pixels::hevc_base_encoding_for(which.height, pixels::usual_hevc_format(range));
+  encoding.filter = fmt::format("{},setparams=colorspace=bt709,{}",
+                                media::range_filters(model::sdr_range, range), encoding.filter);
+  return encoding;
+}
+
 /// The picture scrolls, so that motion vectors point past its lower edge, towards the bands.
 std::vector<std::string> encoder_command(const scenario& settings, const fs::path& folder, bool clean) {
-  const auto& [rungs, commentaries] = settings.ladder;
+  const auto& [rungs, commentaries, range, surround] = settings.ladder;
+  const int highest = std::ranges::max(rungs, {}, &ingest::rung::height).height;
   const model::catalogue choices = publishing::generate_catalogue(settings.match);
   std::string graph = fmt::format("testsrc2=s={}x{}:r={},scroll=h=0.003:v=0.01,noise=c0s=10:c0f=t,split={}",
-                                  pixels::width_for_height(rungs.front().height), rungs.front().height,
-                                  frames_a_second, rungs.size());
+                                  pixels::width_for_height(highest), highest, frames_a_second, rungs.size());
   std::string chains;
   std::string options;
   std::vector<std::string> variants;
   for (std::size_t index = 0; index < rungs.size(); ++index) {
-    const pixels::base_encoding encoding = clean ? pixels::clean_encoding_for(rungs[index].height)
-                                                 : pixels::base_encoding_for(rungs[index].height);
+    const pixels::base_encoding encoding = encoding_for(rungs[index], range, clean);
     graph += fmt::format("[source{}]", index);
     chains += fmt::format(";[source{0}]{1}[v{0}]", index, encoding.filter);
     options += fmt::format(" -map [v{0}] -b:v:{0} {1}k -maxrate:v:{0} {1}k -bufsize:v:{0} {1}k", index,
@@ -58,15 +70,19 @@ std::vector<std::string> encoder_command(const scenario& settings, const fs::pat
     variants.push_back(fmt::format("v:{0},name:v{0}{1}", index, commentaries > 0 ? ",agroup:sound" : ""));
   }
   for (int index = 0; index < static_cast<int>(commentaries); ++index) {
-    chains += fmt::format(";sine=f={}:r=48000[a{}]", 220 * (index + 1), index);
-    options += fmt::format(" -map [a{}]", index);
+    const bool is_surround = surround && std::cmp_equal(index + 1, commentaries);
+    // Beside other outputs, ffmpeg 5.1 can give the E-AC-3 encoder a frame of the wrong size.
+    chains += fmt::format(";sine=f={}:r=48000{}[a{}]", 220 * (index + 1),
+                          is_surround ? ":samples_per_frame=1536,aformat=channel_layouts=5.1" : "", index);
+    options += fmt::format(" -map [a{0}] -c:a:{0} {1} -b:a:{0} {2}k", index, is_surround ? "eac3" : "aac",
+                           is_surround ? 192 : 32);
     variants.push_back(
         fmt::format("a:{0},name:a{0},agroup:sound,language:{1}", index, choices.languages(index)));
   }
   const int segment_frames = frames_a_second * segment_s;
   const std::string encoding =
-      fmt::format("ffmpeg -nostdin -loglevel error -filter_complex {}{}{} -g {} -c:a aac -b:a 32k -t {} ",
-                  graph, chains, options, segment_frames, (clip_segments + 2) * segment_s);
+      fmt::format("ffmpeg -nostdin -loglevel error -filter_complex {}{}{} -g {} -t {} ", graph, chains,
+                  options, segment_frames, (clip_segments + 2) * segment_s);
   std::vector<std::string> command;
   if (const auto parts = static_cast<int>(settings.match.parts); parts > 1) {
     const int part_frames = (segment_frames + parts - 1) / parts;
@@ -148,8 +164,10 @@ std::vector<ladder_video::stream> ladder_video::encode(const scenario& settings,
                                                        bool clean) {
   if (ctl::child_process({.argv = encoder_command(settings, folder, clean), .log = folder / "log"}).wait() !=
       0) {
-    throw std::runtime_error("ffmpeg could not encode the ladder; it needs to be built with libx264: " +
-                             util::read_file(folder / "log"));
+    throw std::runtime_error(
+        "ffmpeg could not encode the ladder; it needs to be built with libx264, and for HEVC with libx265 "
+        "and zimg: " +
+        util::read_file(folder / "log"));
   }
   if (settings.match.parts > 1) {
     return {read_multiplex(util::read_file(folder / "multiplex.mp4"))};
@@ -201,7 +219,7 @@ void ladder_video::add(stream read) {
     read.timescales[id] = media::read_init(init).value().timescale;
     track& added = tracks_.emplace_back(
         track{streams_.size(), id, video, pixels_ && video ? pixels::composite_init(init) : init});
-    if (pixels_ && video) {
+    if (pixels_ && video && !pixels::layout_of(init).hevc) {
       added.parameters = media::h264::read_first_stream(init);
     }
     for (std::size_t index = 0; pixels_ && video && index < clip_segments; ++index) {
@@ -325,7 +343,9 @@ void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) 
       listed.set_digest(digest_of(encrypted_ ? as_decrypted(bytes) : bytes));
     } else {
       listed.set_digest(read_spliced(bytes, each.id).value().base_digest);
-      listed.set_slice_data(parts_ > 1 ? digest_of_slice_data(bytes, each.parameters, each.id) : 0);
+      listed.set_slice_data(parts_ > 1 && each.parameters
+                                ? digest_of_slice_data(bytes, *each.parameters, each.id)
+                                : listed.digest());
       const std::size_t pictures = media::samples_of(bytes, each.id).size();
       listed.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
     }

@@ -1,4 +1,4 @@
-// Real H.264 at several sizes, with commentaries, as `touchline ingest` uploads it: each track in files of
+// Real video at several sizes, with commentaries, as `touchline ingest` uploads it: each track in files of
 // its own, or in parts as one multiplex. ffmpeg encodes a short clip before the rehearsal, and it is then
 // played in a loop, on a timeline that runs on.
 #pragma once
@@ -48,8 +48,8 @@ class ladder_video final : public publishing::video_source {
     std::string served_init;
     /// With pixels: for each of the clip's segments, a digest of its first 1, 2, 3... pictures.
     std::vector<std::vector<std::uint64_t>> pictures;
-    media::h264::parameter_sets parameters;  // with pixels
-    model::retiming moved;                   // in the next segment
+    std::optional<media::h264::parameter_sets> parameters;  // with pixels, unless it is HEVC
+    model::retiming moved;                                  // in the next segment
   };
 
   static stream read_hls(const std::filesystem::path& folder, const std::string& name);

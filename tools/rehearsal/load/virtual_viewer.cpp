@@ -336,7 +336,7 @@ void virtual_viewer::fetch_key() {
 
 /// In the viewer's language if there is one, and otherwise the first.
 void virtual_viewer::fetch_commentary(const player::delivery& picture) {
-  const auto& [rungs, commentaries] = context_.settings.ladder;
+  const auto& [rungs, commentaries, range, surround] = context_.settings.ladder;
   const std::uint32_t language = record_.preferences.confirmed.back().choice.language;
   commentary_answer answer{.session = record_.session,
                            .number = picture.number,

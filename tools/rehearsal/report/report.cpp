@@ -245,7 +245,8 @@ json ladder(const report_inputs& from) {
   const std::vector<ingest::rung>& rungs = from.context.settings.ladder.rungs;
   json answers = json::object();
   for (std::uint32_t index = 0; index < rungs.size(); ++index) {
-    answers[std::to_string(rungs[index].height)] = results.at(count::renditions, index);
+    answers[std::to_string(rungs[index].height) + (rungs[index].hevc ? ":hevc" : "")] =
+        results.at(count::renditions, index);
   }
   return rungs.empty() ? json::object()
                        : json{{"answers_by_height", std::move(answers)},

@@ -1,5 +1,6 @@
 #include "rehearsal/report/report_text.h"
 
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -90,6 +91,8 @@ util::json scenario_json(const scenario& settings) {
             {"parts", match.parts},
             {"ladder", rung_names(ladder)},
             {"commentaries", ladder.commentaries},
+            {"hdr", std::string(absl::StripSuffix(model::video_range_Name(ladder.range), "_range"))},
+            {"surround", ladder.surround},
             {"pixels", match.pixels},
             {"encrypted", match.encrypted},
             {"other_matches", other_matches},

@@ -16,7 +16,7 @@ namespace {
 constexpr std::size_t max_tracks = 16;
 
 void apply_ladder(scenario& settings, const resizing& to) {
-  auto& [rungs, commentaries] = settings.ladder;
+  auto& [rungs, commentaries, range, surround] = settings.ladder;
   rungs = to.ladder.empty() ? rungs : plan_rungs(to.ladder);
   commentaries = std::min<std::size_t>(to.commentaries.value_or(commentaries), settings.match.languages);
   settings.match.pictures = settings.audience.clean_share + settings.audience.moments_share > 0;
@@ -35,6 +35,17 @@ void apply_ladder(scenario& settings, const resizing& to) {
   if (!rungs.empty() && !settings.match.pixels) {  // proofs of a multiplex's parts cannot be checked
     settings.match.parts = 1;
   }
+  const bool has_hevc = std::ranges::any_of(rungs, &ingest::rung::hevc);
+  if (range != model::sdr_range && !has_hevc) {
+    throw std::runtime_error(R"(hdr is for HEVC rungs; give one, such as "2160:20000:hevc")");
+  }
+  if (has_hevc && settings.match.pictures) {
+    throw std::runtime_error(
+        "HEVC has no clean picture; leave out those rungs, or the audience's choice of picture");
+  }
+  if (surround && (rungs.empty() || commentaries == 0 || settings.match.parts > 1)) {
+    throw std::runtime_error("surround needs a ladder, a commentary and whole segments");
+  }
 }
 
 }  // namespace
@@ -48,8 +59,9 @@ std::vector<ingest::rung> plan_rungs(const std::vector<std::string>& rungs) {
 
 std::vector<std::string> rung_names(const ladder_settings& ladder) {
   std::vector<std::string> names;
-  std::ranges::transform(ladder.rungs, std::back_inserter(names),
-                         [](ingest::rung each) { return fmt::format("{}:{}", each.height, each.kbit_s); });
+  std::ranges::transform(ladder.rungs, std::back_inserter(names), [](ingest::rung each) {
+    return fmt::format("{}:{}{}", each.height, each.kbit_s, each.hevc ? ":hevc" : "");
+  });
   return names;
 }
 

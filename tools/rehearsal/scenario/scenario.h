@@ -38,8 +38,11 @@ struct network_settings {
 
 /// Real video, in place of stand-in bytes.
 struct ladder_settings {
-  std::vector<ingest::rung> rungs;  // highest first, each with its rate; empty if there is no ladder
-  std::uint32_t commentaries = 2;   // in the catalogue's first languages
+  std::vector<ingest::rung>
+      rungs;  // in the order of ingest::ladder, each with its rate; empty if there is no ladder
+  std::uint32_t commentaries = 2;               // in the catalogue's first languages
+  model::video_range range = model::sdr_range;  // of the HEVC rungs
+  bool surround = false;                        // the last commentary is 5.1 in E-AC-3
 };
 
 /// From rungs as `touchline ingest` takes them. Throws if one is wrong.

@@ -187,11 +187,28 @@ std::vector<ingest::rung> read_ladder(const toml::node& node) {
 
 void read_match(const toml::node& node, scenario& settings) {
   publishing::match_settings& match = settings.match;
-  const section table(
-      node, "[match]",
-      {"segment_bytes", "cost", "parts", "languages", "stats", "sponsors", "packages", "rotate_s",
-       "package_goal", "tracking_hz", "incidents_per_minute", "late_incident_share", "retracted_goal_share",
-       "feed_lead_ms", "other_matches", "ladder", "commentaries", "pixels", "encrypted"});
+  const section table(node, "[match]",
+                      {"segment_bytes",
+                       "cost",
+                       "parts",
+                       "languages",
+                       "stats",
+                       "sponsors",
+                       "packages",
+                       "rotate_s",
+                       "package_goal",
+                       "tracking_hz",
+                       "incidents_per_minute",
+                       "late_incident_share",
+                       "retracted_goal_share",
+                       "feed_lead_ms",
+                       "other_matches",
+                       "ladder",
+                       "commentaries",
+                       "pixels",
+                       "encrypted",
+                       "hdr",
+                       "surround"});
   table.range("segment_bytes", match.min_segment_bytes, match.max_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("parts", match.parts, 1,
@@ -213,6 +230,12 @@ void read_match(const toml::node& node, scenario& settings) {
     settings.ladder.rungs = read_ladder(*ladder);
   }
   table.optional("commentaries", settings.ladder.commentaries, 0, 15);
+  if (const toml::node* hdr = table.find("hdr");
+      hdr != nullptr &&
+      !model::video_range_Parse(hdr->value_or(std::string()) + "_range", &settings.ladder.range)) {
+    refuse(hdr->source(), R"(`hdr` is "hlg" or "pq")");
+  }
+  table.flag("surround", settings.ladder.surround);
   table.flag("pixels", match.pixels);
   table.flag("encrypted", match.encrypted);
 }
