@@ -69,8 +69,8 @@ These are single runs on a busy machine, with synthetic video.
 
 | Bases | Segments | Result | Most added to one |
 |---|---|---|---|
-| 360p HLG at 40 and at 300 kbit/s, 50 frames each | 250 | The play is exact, and libde265 gives the same samples as ffmpeg | 3.6 kB, 10 slices |
+| 360p HLG at 40 and 300 kbit/s, and PQ at 1,000, 50 frames each | 375 | The play is exact, and libde265 gives the same samples as ffmpeg | 3.6 kB, 10 slices |
 | 2160p HLG, 4 frames each | 4 | The same | 11 kB, in 30 slices with the base's |
 
 Drawing and encoding a viewer's changed bands took about 13 ms of processor time at 360p, and 210 ms at 2160p. `every-screen.toml` kept every promise for 1,000 viewers through a lost site.
-Not measured: 1,000 segments, real football, and the cost of `ingest` or of verification at 2160p50.
+Not measured: 1,000 segments, a long run in 8 bits with the 64-line guard, real football, and the cost of `ingest` or of verification at 2160p50.
