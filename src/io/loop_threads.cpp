@@ -8,7 +8,6 @@
 #include <mutex>
 #include <thread>
 
-#include "util/crypto_context.h"
 #include "util/metrics.h"
 
 namespace touchline::io {
@@ -24,7 +23,6 @@ struct loop_threads::thread {
 
   void serve(const std::stop_token& ending) {
     util::use_own_metrics();
-    util::use_own_crypto_context();
     for (std::unique_lock held(mutex); wake.wait(held, ending, [this] { return job.valid(); }); held.lock()) {
       std::packaged_task<void()> next = std::exchange(job, {});
       held.unlock();
@@ -32,7 +30,7 @@ struct loop_threads::thread {
     }
   }
 
-  std::unique_ptr<loop> events = std::make_unique<loop>();
+  loop events;
   std::mutex mutex;
   std::condition_variable_any wake;
   std::packaged_task<void()> job;
@@ -42,19 +40,15 @@ struct loop_threads::thread {
 loop_threads::loop_threads(loop& leader, std::size_t count, const std::string& name) : leader_(leader) {
   for (std::size_t index = 0; index < count; ++index) {
     thread& added = *threads_.emplace_back(std::make_unique<thread>());
-    added.events->follow(leader);
+    added.events.follow(leader);
     pthread_setname_np(added.runner.native_handle(), (name + std::to_string(index)).c_str());
   }
 }
 
-loop_threads::~loop_threads() {
-  for (const auto& each : threads_) {
-    each->events.reset();
-  }
-}
+loop_threads::~loop_threads() = default;
 
 loop& loop_threads::operator[](std::size_t index) {
-  return *threads_.at(index)->events;
+  return threads_.at(index)->events;
 }
 
 void loop_threads::call(std::size_t index, std::function<void()> work) {
@@ -65,7 +59,7 @@ void loop_threads::run() {
   std::vector<std::future<void>> running;
   running.reserve(threads_.size());
   for (const auto& each : threads_) {
-    running.push_back(each->begin([this, &events = *each->events] {
+    running.push_back(each->begin([this, &events = each->events] {
       absl::Cleanup on_failure = [this] { leader_.stop(); };
       events.run();
       std::move(on_failure).Cancel();
@@ -74,7 +68,7 @@ void loop_threads::run() {
   {
     const absl::Cleanup stop_all = [&] {
       for (const auto& each : threads_) {
-        each->events->stop();
+        each->events.stop();
       }
       for (const std::future<void>& each : running) {
         each.wait();

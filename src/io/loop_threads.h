@@ -1,8 +1,5 @@
-// Loops that each have a thread, beside the loop that leads them. Each thread has its own metrics and its own
-// copy of OpenSSL's algorithms, so what belongs to a loop should be made on its thread, with call().
-//
-// A TLS session moves between loops with its first thread's algorithms. So this must outlive all that the
-// loops serve, and no thread ends until every loop has gone.
+// Loops that each have a thread, beside the loop that leads them. Each thread has its own metrics, so what
+// belongs to a loop should be made on its thread, with call().
 #pragma once
 
 #include <functional>

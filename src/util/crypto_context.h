@@ -4,7 +4,9 @@
 
 namespace touchline::util {
 
-/// Gives the calling thread its own copy of OpenSSL's algorithms, for as long as it lives.
+/// Gives the calling thread its own copy of OpenSSL's algorithms, for as long as it lives. Such a thread must
+/// not use TLS: each copy numbers a session's attachments afresh
+/// (journal/bugs/tls-attachments-of-another-thread.md).
 void use_own_crypto_context();
 
 }  // namespace touchline::util

@@ -1,8 +1,10 @@
 #include "io/loop_threads.h"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 
 #include <future>
+#include <set>
 #include <thread>
 
 namespace touchline::io {
@@ -25,6 +27,18 @@ TEST(loop_threads, a_loop_runs_on_the_thread_that_was_called_for_it_each_time_th
     EXPECT_EQ(ran, called);
     EXPECT_NE(ran, std::this_thread::get_id());
   }
+}
+
+/// A session that moves to another loop would otherwise have its attachments freed as something else.
+TEST(loop_threads, all_threads_number_a_tls_sessions_attachments_from_one_list) {
+  loop leader;
+  loop_threads threads(leader, 2, "test");
+  std::set<int> numbers;
+  const auto take_one = [&] { numbers.insert(SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr)); };
+  threads.call(0, take_one);
+  threads.call(1, take_one);
+  take_one();
+  EXPECT_EQ(numbers.size(), 3);
 }
 
 TEST(loop_threads, what_one_loop_throws_stops_them_all) {

@@ -16,7 +16,7 @@ class provider_mirror final : public auth::provider_keys {
   bool refresh(std::function<void()> done) override;
 
  private:
-  /// Each loop parses the keys itself, since OpenSSL ties a key to the algorithms of the threads that use it.
+  /// Each loop parses the keys itself, so that loops share no lock or count of references in OpenSSL.
   void adopt(const std::string& document, std::string failure);
 
   util::address<auth::jwks_cache> source_;
