@@ -16,6 +16,7 @@
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "util/bytes.h"
+#include "util/cores.h"
 #include "util/log.h"
 
 namespace touchline::edge {
@@ -72,6 +73,7 @@ class node final {
       throw std::runtime_error(
           "this host's keys have no cdn_secret; run 'touchline keys', and copy its folder again");
     }
+    pin_viewer_loops();
     make_viewer_servers();
     probe_cdns();
     if (!context.settings.agent_listen.empty()) {
@@ -107,6 +109,19 @@ class node final {
 
   void on_thread_of(std::uint32_t index, const std::function<void()>& work) {
     index < threads_.size() ? threads_.call(index, work) : work();
+  }
+
+  /// Where the edge has a core for each to itself. The kernel often wakes two loops on one core, and a burst
+  /// then takes a quarter longer (journal/loops.md).
+  void pin_viewer_loops() {
+    const std::vector<int> cores = util::allowed_cores();
+    if (cores.size() != threads_.size() ||
+        (context_.settings.edges_on_host > 1 && context_.settings.pinned_to.empty())) {
+      return;
+    }
+    for (std::size_t index = 0; index < cores.size(); ++index) {
+      threads_.call(index, [&] { util::keep_to_cores({&cores[index], 1}); });
+    }
   }
 
   void make_viewer_servers() {
