@@ -75,7 +75,7 @@ class node final {
     }
     pin_viewer_loops();
     make_viewer_servers();
-    probe_cdns();
+    use_cdns();
     if (!context.settings.agent_listen.empty()) {
       agent_.emplace(context.loop, context.settings.agent_listen,
                      [this] { return balancer_weight(places()); });
@@ -140,8 +140,14 @@ class node final {
     }
   }
 
-  void probe_cdns() {
+  void use_cdns() {
     const cluster::node_settings& settings = context_.settings;
+    const auto misses = std::make_shared<miss_tally>();
+    misses->loops = loops_;
+    for (const auto& server : servers_) {
+      server->viewers().address().post(
+          [misses](viewer_loop& own) { own.core().context().cdn.pointers().misses().share(misses); });
+    }
     for (const cluster::cdn_settings& cdn : settings.cdns) {
       const auto tell_loops = [this, which = static_cast<cdn_index>(cdn_probes_.size())](bool working) {
         for (const auto& server : servers_) {

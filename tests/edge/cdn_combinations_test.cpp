@@ -149,6 +149,21 @@ TEST_F(cdn_combinations, a_marked_segments_url_has_the_sessions_mark_and_none_is
   EXPECT_EQ(fetch(unmarked.path()).status, 404);
 }
 
+TEST_F(cdn_combinations, a_clean_picture_is_an_object_of_its_own) {
+  match.info.mutable_choices()->add_pictures(static_cast<std::uint32_t>(picture_choice::clean));
+  model::further_base& clean = *machine.feed.in_each_seal.add_further_bases();
+  clean.set_kind(model::clean_base);
+  clean.set_hash("clean");
+  net.run_s(2);
+  session_claims session = fan(0);
+  session.first_choice.picture = picture_choice::clean;
+  edge::shared_object given = edge::shared_object::parse(path_in(get(session, newest()))).value();
+  EXPECT_TRUE(given.source.clean);
+  EXPECT_EQ(fetch(given.path()).status, 200);
+  given.source.clean = false;
+  EXPECT_EQ(fetch(given.path()).status, 404);
+}
+
 TEST_F(cdn_combinations, a_blackout_that_begins_while_a_request_is_held_leaves_it_no_url) {
   const simulated_connection& line = ask(fan(0), match.next());
   match.info.mutable_choices()->mutable_rights()->set_allow(true);  // of no country
@@ -181,9 +196,9 @@ TEST_F(cdn_combinations, rare_combinations_take_only_what_the_edges_own_viewers_
   const millis alone_ms = net.run_s(10).longest_ms;
   net.seen = {};
   const double own = watch(200, 200, 10);
-  EXPECT_THAT(own * 200, ::testing::AllOf(::testing::Ge(10), ::testing::Le(25)));
+  EXPECT_THAT(own * 200, ::testing::AllOf(::testing::Ge(17), ::testing::Le(25)));
   EXPECT_EQ(net.seen.plain + net.seen.late, 0);
-  EXPECT_LE(net.seen.longest_ms, alone_ms + 100);  // a miss that has begun takes 40 ms
+  EXPECT_LE(net.seen.longest_ms, alone_ms + 200);  // misses that have begun go on, at 40 ms each
 }
 
 TEST(miss_budget, offers_more_as_the_cache_is_seen_to_hit_and_less_once_a_miss_fails) {
@@ -212,6 +227,29 @@ TEST(miss_budget, offers_more_as_the_cache_is_seen_to_hit_and_less_once_a_miss_f
     period(1);
   }
   EXPECT_EQ(period(1), 10);
+}
+
+TEST(miss_budget, a_loop_goes_by_the_misses_that_come_to_the_others) {
+  const auto tally = std::make_shared<edge::miss_tally>();
+  tally->loops = 2;
+  std::array<edge::miss_budget, 2> loops;
+  std::ranges::for_each(loops, [&](edge::miss_budget& each) { each.share(tally); });
+  std::uint64_t object = 0;
+  for (int period = 0; period < 5; ++period) {
+    std::size_t admitted = 0;
+    for (edge::miss_budget& each : loops) {
+      while (each.admit(++object, 100, {1000}, 2 * segment_period_ms * period)) {
+        ++admitted;
+      }
+    }
+    EXPECT_EQ(admitted, period < 4 ? 20 : 16) << period;
+    loops[0].miss_came(100 * admitted);
+    loops[0].miss_answered(100 * admitted);
+    if (period == 3) {
+      loops[0].miss_failed();
+    }
+    std::ranges::for_each(loops, &edge::miss_budget::end_period);
+  }
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 // The player module and stock players, with all their video from a real nginx.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
+import { promisify } from "node:util";
 import { startPlayer } from "./dash_players.js";
 import { startCdnCluster } from "./nginx.js";
 import { createMatch, encode } from "./publisher.js";
@@ -100,12 +102,28 @@ test("stock players show their own bands, and then their ad, from the CDN", asyn
   };
   const languages = { "hls.js": "en", Shaka: "es", "dash.js": "fr" };
   const players = await Promise.all(Object.entries(languages).map(start));
-  await cluster.command("break", "final", "--seconds", 10);
+  const firstOfBreak = Number(
+    (await cluster.command("break", "final", "--seconds", 10)).match(/segments (\d+)/)[1],
+  );
   await Promise.all(players.map((player) => player.until(showsRed)));
   for (const { name, seen, language, log } of players) {
     assert.deepEqual(new Set(seen), new Set([language]), name);
     assert.deepEqual((await log()).errors, [], name);
   }
+
+  const { urls } = await cluster.join("final");
+  const options = `-v debug -live_start_index 0 -i ${urls[0]}/live.m3u8 -t ${2 * firstOfBreak + 3}
+    -vf crop=2:2,scale=1:1 -f rawvideo -pix_fmt rgb24 -`;
+  const { stdout, stderr } = await promisify(execFile)("ffmpeg", options.split(/\s+/), {
+    encoding: "buffer",
+  });
+  assert.match(stderr.toString(), /GET \/v1\/shared\/\S+\/c\d+\/0.m4s.*GET \/v1\/shared\/\S+\/a0-0\//s);
+  assert.ok(
+    stdout[1] > 60 && stdout.at(-3) > 200 && stdout.at(-2) < 60,
+    "ffmpeg shows the match, and then its ad",
+  );
+  const counts = async () => (await cluster.impressions(cluster.edges[0], "final/impressions"))?.delivered;
+  await eventually("the sponsor's count", async () => (await counts())?.sponsors[CHOICES.sponsor] >= 6);
 });
 
 test("an old encrypted segment is the same from the CDN, and its URL opens no other object", async (t) => {

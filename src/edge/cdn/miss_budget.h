@@ -11,13 +11,26 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <limits>
+#include <memory>
 
 #include "model/types.h"
 
 namespace touchline::edge {
 
+/// An edge's counts since its start. A miss comes to whichever loop has the cache's connection, and not to
+/// the one that pointed to the object, so only the sums say anything.
+struct miss_tally {
+  std::uint32_t loops = 1;
+  std::atomic<std::uint64_t> offered_bytes = 0;
+  std::atomic<std::uint64_t> missed_bytes = 0;
+  std::atomic<std::uint64_t> carried_bytes = 0;
+  std::atomic<std::uint64_t> failures = 0;
+};
+
+/// One viewer loop's.
 class miss_budget {
  public:
   static constexpr double no_limit = std::numeric_limits<double>::infinity();
@@ -28,11 +41,13 @@ class miss_budget {
     double in_time = no_limit;  // for this viewer
   };
 
+  /// Until then it is the edge's only loop.
+  void share(std::shared_ptr<miss_tally> tally);
   /// `object` stands for a path at one CDN. One that has been admitted is free.
   bool admit(std::uint64_t object, std::size_t bytes, room spare, millis now_ms);
-  void miss_came(std::size_t bytes) { missed_ += static_cast<double>(bytes); }
-  void miss_answered(std::size_t bytes) { carried_ += static_cast<double>(bytes); }
-  void miss_failed() { failed_ = true; }
+  void miss_came(std::size_t bytes) { tally_->missed_bytes += bytes; }
+  void miss_answered(std::size_t bytes) { tally_->carried_bytes += bytes; }
+  void miss_failed() { ++tally_->failures; }
   void end_period();
 
  private:
@@ -44,11 +59,12 @@ class miss_budget {
   millis drained_ms_ = 0;
   double largest_ = 0;  // of the objects asked about
 
-  // Bytes of the period under way.
-  double offered_ = 0;
-  double missed_ = 0;
-  double carried_ = 0;
-  bool failed_ = false;
+  std::shared_ptr<miss_tally> tally_ = std::make_shared<miss_tally>();
+  // As it was at the end of the last period.
+  std::uint64_t offered_before_ = 0;
+  std::uint64_t missed_before_ = 0;
+  std::uint64_t carried_before_ = 0;
+  std::uint64_t failures_before_ = 0;
 };
 
 }  // namespace touchline::edge
