@@ -2,7 +2,7 @@
 
 **Problem.** When the links were full, paying viewers got 503, and when a link shrank under its audience, video was late. A service with a CDN contract could do nothing with it.
 
-**Decision.** The edge keeps the session, and says for each segment whether its video comes from the edge or from the CDN. The CDN holds only plain segments.
+**Decision.** The edge keeps the session, and says for each segment whether its video comes from the edge or from the CDN. The CDN held only plain segments, until [it cached each combination](cache-by-combination.md).
 
 ## Choices
 
@@ -186,7 +186,7 @@ Bands are for stock players, and for them the two promises would not hold:
 - **Promise 2.** A listed URI may not change, so it would fix the combination when the segment is first listed. A player fetches it 4 to 18 s later, and would get the old choices after the promised 4 s.
 - **Promise 3.** The CDN's bytes have no viewer box, so there is no receipt, and the edge cannot see what was delivered.
 
-So it is not shipped. It could keep both promises for the module, which asks the edge for each segment. But an app that runs the module can draw its overlay, and then one object serves all its viewers.
+So it was not shipped, until [redirects ended the first objection](cache-by-combination.md). It could keep both promises for the module, which asks the edge for each segment. But an app that runs the module can draw its overlay, and then one object serves all its viewers.
 
 ## What remains
 
