@@ -66,3 +66,20 @@ the stock players' composites, which used to be made later. By arithmetic that i
 ## What is left
 
 Parts have no standing order. In a large site most of them fall under rule 4 and are rendered where they are wanted, which was not measured.
+
+## Those that are waited for go first
+
+On 36 hosts with 1,200 viewers an edge, the median wait was 41 ms, so the rise above was the busy machine's. Two causes of waiting were real all the same.
+
+| A simulated site of five, each with 25 ms of compositing | The longest wait of live viewers, ms |
+|---|---|
+| One bundle, when stock players want three quarters of the combinations | 25 |
+| **An order says whether viewers will be waiting. Those are made first, and leave in a bundle of their own.** | 7 |
+| That, with one owner that stalls for 140 ms in every burst | 141 |
+| **An owner is late once it has taken twice as long as half of the burst did,** and not after a fixed 150 ms | 56 |
+
+The second bundle doubles these messages, from 12 a second to 24 in a site of 25. So it is sent only if the stock players' composites would take 8 ms more.
+Taking composites back costs no message. Its budget rose from a tenth of an edge's own rendering to a half, since a fifth of the owners can be late at once.
+
+With that budget and the fixed 150 ms still in force, a site in which every machine was slow made 14% of its composites twice. The comparison with the other owners replaced the fixed time, and did not join it.
+Neither change has been timed on real hosts.

@@ -78,13 +78,16 @@ inline duration panic_gap_ms(
      "An edge panics when a third of its peers' keepalives, in four sites, are this far apart."});
 inline duration panic_calm_ms({"panic_calm_ms", 2 * segment_period_ms, "ms", 0, 600'000,
                                "Panic ends once they have not been for this long."});
-inline ratio hedge_share({"hedge_share", 0.1, "of all work", 0, 1,
+inline ratio hedge_share({"hedge_share", 0.5, "of all work", 0, 1,
                           "The budget for rendering a late peer's work again."});
 inline count steal_from_peers({"steal_from_peers", 3, "machines", 0, 100,
                                "A machine that has finished its share of a burst offers to help this many."});
 inline ratio outlier_ratio(
     {"outlier_ratio", 4, "times", 1.5, 1000,
      "A machine this much slower than its site's median is ejected from compositing."});
+inline ratio starved_ratio(
+    {"starved_ratio", 2, "times", 1.2, 1000,
+     "A site takes work off a machine whose slowdown is this far above its median, once its delay shows that."});
 inline duration slowdown_prior_ms(
     {"slowdown_prior_ms", 20, "ms", 1, 1000,
      "Added to both elapsed and processor time, so that one interruption of a short burst ejects nobody."});

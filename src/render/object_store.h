@@ -28,6 +28,7 @@ struct object {
   absl::InlinedVector<node_id, 4> peers;
   std::uint32_t viewers = 0;  // of all the claims
   std::uint32_t peer_viewers = 0;
+  bool peer_viewers_wait = false;
 
   // Where it is coming from. A hedged object comes from both.
   std::optional<node_id> upstream;
@@ -43,6 +44,20 @@ struct object {
   [[nodiscard]] bool awaited() const { return awaited_here() || !peers.empty(); }
 };
 
+/// Of the objects that this machine's viewers were waiting for when their source arrived.
+struct burst_progress {
+  millis began_ms = 0;  // on the clock that leaves out stalls
+  std::uint32_t objects = 0;
+  std::uint32_t finished = 0;
+  std::optional<millis> median_ms;  // until half of them had come
+
+  void finish_one(millis running_ms) {
+    if (!median_ms && objects > 0 && 2 * ++finished >= objects) {
+      median_ms = running_ms - began_ms;
+    }
+  }
+};
+
 struct source {
   enum class state : std::uint8_t { expected, preparing, prepared, unavailable };
 
@@ -53,6 +68,7 @@ struct source {
   std::vector<combination> unrouted;
   std::vector<front_id> fronts;  // that have asked for it
   bool open = false;             // somebody may be waiting for one of its objects
+  burst_progress burst;
   millis used_ms = 0;
   std::size_t bytes = 0;
 

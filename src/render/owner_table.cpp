@@ -24,12 +24,13 @@ prometheus::Counter& failover_counter(const char* why) {
 
 owner_table::owner_table(util::scheduler& clock, cluster::map_view& view, cluster::gossip& gossip,
                          const cluster::peer_health& health, std::uint32_t threads,
-                         std::function<double()> own_slowdown)
+                         std::function<double()> own_slowdown, std::function<bool(node_id)> is_slow)
     : view_(view),
       gossip_(gossip),
       health_(health),
       threads_(threads),
       own_slowdown_(std::move(own_slowdown)),
+      is_slow_(std::move(is_slow)),
       announce_timer_(clock),
       ejections_(failover_counter("slow")) {
   build_roster();
@@ -82,7 +83,7 @@ node_id owner_table::choose(combination variant, const model::catalogue& choices
 }
 
 bool owner_table::is_ejected(node_id machine) const {
-  return std::ranges::find(ejected_, machine) != ejected_.end();
+  return std::ranges::find(ejected_, machine) != ejected_.end() || is_slow_(machine);
 }
 
 bool owner_table::usable(node_id machine) const {

@@ -1,4 +1,5 @@
-// Chooses the site peer that renders a variant, leaving out those that are down and the site's slow outliers.
+// Chooses the site peer that renders a variant, leaving out those that are down, those that the site has
+// judged to be starved, and those whose compositing is an outlier in the burst under way.
 // Every machine reports its own slowdown and applies the same rule, so a slow one stops using itself too.
 // In panic no variant changes its owner, and those of an owner that seems down are rendered here.
 #pragma once
@@ -17,7 +18,7 @@ class owner_table {
  public:
   owner_table(util::scheduler& clock, cluster::map_view& view, cluster::gossip& gossip,
               const cluster::peer_health& health, std::uint32_t threads,
-              std::function<double()> own_slowdown);
+              std::function<double()> own_slowdown, std::function<bool(node_id)> is_slow);
 
   /// This machine itself, when no other will do.
   [[nodiscard]] node_id choose(combination variant, const model::catalogue& choices) const;
@@ -40,6 +41,7 @@ class owner_table {
   const cluster::peer_health& health_;
   std::uint32_t threads_;
   std::function<double()> own_slowdown_;
+  std::function<bool(node_id)> is_slow_;
   absl::flat_hash_map<node_id, peer> peers_;
   std::vector<node_id> ejected_;
   roster roster_;

@@ -65,7 +65,7 @@ peer_channel::outgoing& peer_channel::make_due(outgoing& bundle) {
 }
 
 void peer_channel::request(node_id to, const object_key& key, std::uint32_t viewers, millis budget_ms) {
-  order(to, key, viewers);
+  order(to, key, viewers, true);
   wire::batch& batch = make_due(outgoing_[to]).batches[key.source];
   batch.set_budget_ms(std::max(batch.budget_ms(), static_cast<std::uint32_t>(budget_ms)));
 }
@@ -135,11 +135,12 @@ bool peer_channel::holds_answers() const {
                              [](const auto& each) { return each.second.has_answers && !each.second.due; });
 }
 
-void peer_channel::order(node_id to, const object_key& key, std::uint32_t viewers) {
+void peer_channel::order(node_id to, const object_key& key, std::uint32_t viewers, bool waited_for) {
   outgoing_[to].has_orders = true;
   wire::batch& batch = outgoing_[to].batches[key.source];
   batch.add_requested(key.variant.packed());
   batch.add_viewers(viewers);
+  batch.add_waited_for(waited_for);
 }
 
 void peer_channel::release_orders() {

@@ -44,7 +44,7 @@ class peer_channel {
   [[nodiscard]] bool holds_answers() const;
 
   /// A request that waits for something else to go to that peer, or until release_orders().
-  void order(node_id to, const object_key& key, std::uint32_t viewers);
+  void order(node_id to, const object_key& key, std::uint32_t viewers, bool waited_for);
   void release_orders();
   /// Only those for this source, which has come early.
   void release_orders(const source_key& source);

@@ -28,7 +28,7 @@ render_cache::render_cache(const render_context& context)
           [this](const object_key& key, buffer_chain body) { on_rendered(key, std::move(body)); },
           [this] { on_batch_rendered(); }),
       owners_(context.clock, context.view, context.gossip, context.health, context.threads,
-              [this] { return slowdown(); }),
+              [this] { return slowdown(); }, context.is_slow),
       channel_(context.clock, context.peers, *this),
       hedging_(context.clock),
       route_ahead_timer_(context.clock),
@@ -82,12 +82,14 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
   channel_.release_orders(key);
   may_offer_help_ = true;
   const deadline due = deadline_of(match, key.sequence, clock_.now_ms());
+  from.burst = {.began_ms = clock_.running_ms()};
   for (auto& [variant, wanted] : from.objects) {
     cancel_parts({key, variant}, wanted);
     wanted.due = due;
-    wanted.requested_ms = clock_.running_ms();
-    burst_objects_total_ += wanted.body.empty() && wanted.awaited_here() ? 1 : 0;
+    wanted.requested_ms = from.burst.began_ms;
+    from.burst.objects += wanted.body.empty() && wanted.awaited_here() ? 1 : 0;
   }
+  burst_objects_total_ += from.burst.objects;
   read_source(
       clock_, feed_, match, key,
       [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); },
@@ -252,7 +254,7 @@ void render_cache::request(node_id owner, const object_key& key, const source& f
 }
 
 /// What this machine owns is made when a viewer or a peer asks for it.
-void render_cache::order(const object_key& key, std::uint32_t viewers) {
+void render_cache::order(const object_key& key, std::uint32_t viewers, bool waited_for) {
   const node_id owner = owner_of(key.source.match, key.variant).value_or(self_);
   if (owner == self_) {
     return;
@@ -261,7 +263,7 @@ void render_cache::order(const object_key& key, std::uint32_t viewers) {
   if (wanted.body.empty() && !wanted.upstream && !wanted.render_here) {
     wanted.upstream = owner;
     wanted.viewers_reported = viewers;
-    channel_.order(owner, key, viewers);
+    channel_.order(owner, key, viewers, waited_for);
     route_ahead();
   }
 }
@@ -275,7 +277,11 @@ void render_cache::render_here(const object_key& key, const source& from, object
     tell_object(key, wanted, {});
     cancel_if_unwanted(wanted);
   } else if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
-    wanted.job = scheduler_.submit({key, from.prepared, spliced(key.source)}, wanted.due,
+    deadline due = wanted.due;
+    if (due.kind == urgency::live && !wanted.awaited_here() && !wanted.peer_viewers_wait) {
+      due.kind = urgency::ordered;
+    }
+    wanted.job = scheduler_.submit({key, from.prepared, spliced(key.source)}, due,
                                    wanted.viewers + wanted.peer_viewers);
   }
 }
@@ -312,6 +318,10 @@ void render_cache::on_batch_rendered() {
 void render_cache::complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here) {
   source& from = *store_.find(key.source);
   channel_.send_object(wanted.peers, key, body);
+  holds_urgent_answers_ |= wanted.peer_viewers_wait && !wanted.peers.empty();
+  if (wanted.awaited_here()) {
+    from.burst.finish_one(clock_.running_ms());
+  }
   if (wanted.job) {
     scheduler_.cancel(*wanted.job);
   }

@@ -36,6 +36,7 @@ struct render_context {
   executor run;
   std::uint32_t threads = 1;
   double cores = threads;  // its share of the host's, which is less where edges outnumber them
+  std::function<bool(node_id)> is_slow = [](node_id) { return false; };  // as cluster::slow_machines says
 };
 
 class render_cache final : peer_channel::receiver {
@@ -52,6 +53,8 @@ class render_cache final : peer_channel::receiver {
   /// spent rendering.
   [[nodiscard]] std::uint64_t burst_objects_total() const { return burst_objects_total_; }
   [[nodiscard]] double busy_ms() const { return scheduler_.busy_ms(); }
+  /// As render_scheduler::needed_ms().
+  [[nodiscard]] double needed_ms() const { return scheduler_.needed_ms(); }
   /// Nothing for a match that is not known here.
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination variant) const;
 
@@ -82,7 +85,7 @@ class render_cache final : peer_channel::receiver {
   void route(const source_key& key, source& from);
   variants_by_owner take_unrouted(const source_key& key, source& from);
   void request(node_id owner, const object_key& key, const source& from, object& wanted);
-  void order(const object_key& key, std::uint32_t viewers);
+  void order(const object_key& key, std::uint32_t viewers, bool waited_for);
   void route_ahead();
   void render_here(const object_key& key, const source& from, object& wanted);
   void on_rendered(const object_key& key, buffer_chain body);
@@ -112,6 +115,7 @@ class render_cache final : peer_channel::receiver {
   void review();
   bool renderer_is_down(const object& wanted);
   void fail_over(const object_key& key, source& from, object& wanted);
+  [[nodiscard]] millis late_after_ms(const burst_progress& burst, const object& wanted) const;
   void report_progress(const boost::unordered_flat_set<node_id>& owed);
   void hedge(std::vector<std::pair<std::uint32_t, object_key>> late);
   [[nodiscard]] bool has_time_to_spare() const;
@@ -140,6 +144,7 @@ class render_cache final : peer_channel::receiver {
   hedge_policy hedging_;
   standing_orders orders_;
 
+  bool holds_urgent_answers_ = false;  // for which peers' viewers are waiting
   bool may_offer_help_ = false;  // a source or a request has come since the last offer
   std::uint64_t burst_objects_total_ = 0;
   util::timer route_ahead_timer_;

@@ -20,6 +20,7 @@ void render_cache::render_parts(const object_key& whole, object& wanted) {
     if (part.body.empty() && !part.render_here) {
       part.due = deadline_of(match, key.source.sequence, clock_.now_ms());
       part.peer_viewers += wanted.viewers + wanted.peer_viewers;
+      part.peer_viewers_wait = true;
       render_here(key, from, part);
     }
   }

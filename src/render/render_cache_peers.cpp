@@ -18,6 +18,9 @@ constexpr double max_slowdown_to_hedge = 2;
 /// time, since packets run short first. See journal/composite-bundles.md.
 constexpr double message_cost_ms = 1;
 
+/// The wait that a second bundle to each peer must save their viewers.
+constexpr double second_bundle_ms = 8;
+
 // A peer may be this many segments ahead of this machine before its requests are turned down.
 constexpr segment_number max_segments_ahead = 8;
 
@@ -43,7 +46,7 @@ void render_cache::on_batch(node_id from, const source_key& key, const wire::bat
 void render_cache::on_request(node_id from, const source_key& key, const wire::batch& batch) {
   const feed::match* match = feed_.find(key.match);
   if (match == nullptr || key.sequence > match->next() + max_segments_ahead ||
-      batch.viewers_size() != batch.requested_size()) {
+      batch.viewers_size() != batch.requested_size() || batch.waited_for_size() != batch.requested_size()) {
     channel_.send_unavailable(from);
     return;
   }
@@ -67,6 +70,7 @@ void render_cache::on_request(node_id from, const source_key& key, const wire::b
     object& wanted = held.objects[named.variant];
     if (!wanted.body.empty()) {
       channel_.send_object({&from, 1}, named, wanted.body);
+      holds_urgent_answers_ |= batch.waited_for(index);
       continue;
     }
     if (held.arrived() && !wanted.awaited()) {
@@ -76,6 +80,7 @@ void render_cache::on_request(node_id from, const source_key& key, const wire::b
       wanted.peers.push_back(from);
     }
     wanted.peer_viewers += batch.viewers(index);
+    wanted.peer_viewers_wait |= batch.waited_for(index);
     held.open = true;
     render_here(named, held, wanted);
   }
@@ -123,9 +128,13 @@ void render_cache::on_unavailable(node_id from) {
   route(routing::all);  // now, before anything else from that peer makes it seem usable again
 }
 
-/// Those of a burst leave together at its end, or with a report of progress.
+/// Those of a burst leave together at its end, or with a report of progress. Those that viewers wait for
+/// leave once they are all ready, unless the rest nearly are.
 void render_cache::release_answers() {
-  if (!scheduler_.has_live_work()) {
+  if (!scheduler_.has_work(urgency::ordered) ||
+      (holds_urgent_answers_ && !scheduler_.has_work(urgency::live) &&
+       scheduler_.work_left_ms(urgency::ordered) > second_bundle_ms)) {
+    holds_urgent_answers_ = false;
     channel_.release_answers();
   }
 }
@@ -174,7 +183,7 @@ void render_cache::review() {
       if (renderer_is_down(wanted)) {
         fail_over({key, variant}, from, wanted);
       } else if (wanted.upstream && !wanted.render_here && wanted.viewers > 0 &&
-                 clock_.running_ms() - wanted.requested_ms > health_.timeout_ms()) {
+                 clock_.running_ms() - wanted.requested_ms > late_after_ms(from.burst, wanted)) {
         late.push_back({wanted.viewers, {key, variant}});
       }
     }
@@ -192,6 +201,15 @@ void render_cache::review() {
   } else if (open || owing_since_ms_) {
     review_soon();
   }
+}
+
+/// In a burst, an owner is late once it has taken twice as long as most of them did. So when all are slow,
+/// none is late.
+millis render_cache::late_after_ms(const burst_progress& burst, const object& wanted) const {
+  if (wanted.requested_ms > burst.began_ms || burst.objects < view_.machines_of(view_.own_site()).size()) {
+    return health_.timeout_ms();
+  }
+  return burst.median_ms ? std::max(2 * *burst.median_ms, tune::review_every_ms()) : tune::max_peer_timeout_ms();
 }
 
 bool render_cache::renderer_is_down(const object& wanted) {
@@ -225,7 +243,7 @@ void render_cache::fail_over(const object_key& key, source& from, object& wanted
 
 /// On shared cores the time would be taken from the peers that it was meant to help.
 bool render_cache::has_time_to_spare() const {
-  return scheduler_.idle() && slowdown() < max_slowdown_to_hedge && !fronts_.any_overloaded();
+  return !scheduler_.has_work(urgency::live) && slowdown() < max_slowdown_to_hedge && owners_.usable(self_) && !fronts_.any_overloaded();
 }
 
 /// Owners render the most watched first, so this machine starts from the other end.

@@ -15,7 +15,7 @@ constexpr double steal_ms = 8;
 
 /// The offers ride in the burst's bundles.
 void render_cache::offer_help() {
-  if (!has_time_to_spare() || scheduler_.burst_cpu_ms() < steal_ms || health_.panicking() ||
+  if (!scheduler_.idle() || !has_time_to_spare() || scheduler_.burst_cpu_ms() < steal_ms || health_.panicking() ||
       !std::exchange(may_offer_help_, false)) {
     return;
   }

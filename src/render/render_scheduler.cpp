@@ -56,9 +56,20 @@ void render_scheduler::dispatch() {
   }
 }
 
-bool render_scheduler::has_live_work() const {
-  return (!queue_.empty() && queue_.begin()->first.kind == urgency::live) ||
-         std::ranges::any_of(running_, [](const auto& each) { return each->kind == urgency::live; });
+bool render_scheduler::has_work(urgency least) const {
+  return (!queue_.empty() && queue_.begin()->first.kind <= least) ||
+         std::ranges::any_of(running_, [least](const auto& each) { return each->kind <= least; });
+}
+
+double render_scheduler::work_left_ms(urgency least) const {
+  double left_ms = 0;
+  for (const std::shared_ptr<batch>& each : running_) {
+    left_ms += each->kind <= least ? each->planned_ms : 0;
+  }
+  for (auto next = queue_.begin(); next != queue_.end() && next->first.kind <= least; ++next) {
+    left_ms += cost_ms(next->second.key.source);
+  }
+  return left_ms / threads_;
 }
 
 void render_scheduler::for_each_live(absl::FunctionRef<void(const object_key&)> visit) const {
@@ -114,10 +125,11 @@ bool render_scheduler::abandon(const rank& place) {
   if (queued == queue_.end()) {
     return false;
   }
-  if (place.kind == urgency::live) {
+  if (place.kind <= urgency::ordered) {
     if (refusals_.size() >= max_refusals_remembered) {
       refusals_.clear();
     }
+    needed_ms_ += cost_ms(queued->second.key.source) * slowdown() / threads_;
     ++refusals_[{queued->second.key.source.match, queued->second.key.variant}];
   }
   queue_.erase(queued);
@@ -139,7 +151,7 @@ bool render_scheduler::has_room_for_batch() const {
   }
   // What has been handed out can no longer be cancelled or stolen, so at least as much stays queued.
   return has_spare_core_ && running_.size() < threads_ * tune::batches_ahead() && !queue_.empty() &&
-         queue_.begin()->first.kind == urgency::live &&
+         queue_.begin()->first.kind <= urgency::ordered &&
          queue_.size() > running_.size() * running_.back()->jobs.size();
 }
 
@@ -220,8 +232,10 @@ void render_scheduler::finish(const std::shared_ptr<batch>& done, double cpu_ms)
 void render_scheduler::measure(const batch& done, double cpu_ms) {
   const millis running_ms = clock_.running_ms();
   const auto threads_at_work = static_cast<double>(std::min<std::size_t>(running_.size(), threads_));
-  elapsed_ms_ +=
+  const double elapsed_ms =
       static_cast<double>(running_ms - std::exchange(counted_until_ms_, running_ms)) * threads_at_work;
+  elapsed_ms_ += elapsed_ms;
+  needed_ms_ += elapsed_ms / threads_;
   cpu_ms_ += cpu_ms;
   busy_ms_ += cpu_ms / threads_;
 

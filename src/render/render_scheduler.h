@@ -54,8 +54,10 @@ class render_scheduler {
   void dispatch();
 
   [[nodiscard]] bool idle() const { return queue_.empty() && running_.empty(); }
-  /// More results of live segments are about to come.
-  [[nodiscard]] bool has_live_work() const;
+  /// More results that are at least so urgent are about to come.
+  [[nodiscard]] bool has_work(urgency least) const;
+  /// The processor time that those will take, divided by the threads.
+  [[nodiscard]] double work_left_ms(urgency least) const;
   /// The queued jobs of live segments, the most urgent first.
   void for_each_live(absl::FunctionRef<void(const object_key&)> visit) const;
   /// Processor time in the current or the last burst, divided by the threads.
@@ -66,6 +68,8 @@ class render_scheduler {
   [[nodiscard]] double slowdown() const;
   /// Processor time since the start, divided by the threads.
   [[nodiscard]] double busy_ms() const { return busy_ms_; }
+  /// The same in elapsed time, with the time that the live jobs which were given up would have taken.
+  [[nodiscard]] double needed_ms() const { return needed_ms_; }
 
  private:
   struct batch;
@@ -115,6 +119,7 @@ class render_scheduler {
   double cpu_ms_ = 0;
   millis counted_until_ms_ = 0;
   double busy_ms_ = 0;
+  double needed_ms_ = 0;
 
   prometheus::Counter& rendered_ =
       util::counter("touchline_composites_total", "Composites made on this machine, plain ones apart.");

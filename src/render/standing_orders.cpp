@@ -19,9 +19,12 @@ void standing_orders::note(const feed::match& match, const object_key& key, std:
   }
   object_key every_segment = key;
   every_segment.source.sequence = 0;
-  matches_.try_emplace(key.source.match, match_orders{.ordered = match.next()})
-      .first->second.wanted[every_segment]
-      .recent += viewers;
+  demand& asked = matches_.try_emplace(key.source.match, match_orders{.ordered = match.next()})
+                      .first->second.wanted[every_segment];
+  asked.recent += viewers;
+  if (key.source.sequence >= match.next()) {
+    asked.waited_for = key.source.sequence;
+  }
 }
 
 void standing_orders::renew(const feed::match& match, visitor order) {
@@ -35,7 +38,7 @@ void standing_orders::renew(const feed::match& match, visitor order) {
   for (auto& [every_segment, asked] : found->second.wanted) {
     object_key key = every_segment;
     key.source.sequence = match.next();
-    order(key, std::max(asked.recent, asked.earlier));
+    order(key, std::max(asked.recent, asked.earlier), asked.waited_for && *asked.waited_for + 1 >= match.next());
     asked.earlier = std::exchange(asked.recent, 0);
   }
 }

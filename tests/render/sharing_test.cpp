@@ -1,6 +1,7 @@
 // How a burst's work and its results travel within a site.
 #include <gtest/gtest.h>
 
+#include "model/tunables.h"
 #include "render/fake_site.h"
 
 namespace touchline::render {
@@ -87,6 +88,68 @@ TEST(gathering, small_composites_cross_the_site_with_each_report_of_progress) {
   };
   EXPECT_LT(burst_ms(site, site.publish()), 120);  // so the last did not wait for others
   EXPECT_EQ(sent_at_ms.size(), 2);                 // of over 30 batches
+}
+
+/// Each of five machines has 25 ms of work a segment. Live viewers wait for a fifth of it, and stock players ask
+/// for the rest later. Those are more to a combination, so that they would go first by their numbers.
+struct mixed_site {
+  static constexpr int live = 100;
+  static constexpr int all = 400;
+
+  mixed_site() {
+    for (fake_machine& machine : site.machines) {
+      machine.batch_ms = 3;
+    }
+    for (int warm_up = 0; warm_up < 3; ++warm_up) {
+      play();
+    }
+  }
+
+  /// Returns the longest wait of machine 0's live viewers.
+  millis play(const std::function<void()>& on_arrival = [] {}) {
+    fake_machine& watched = site.machines[0];
+    watched.answers.clear();
+    for (int index = 0; index < live; ++index) {
+      watched.ask(next, nth(index));
+    }
+    site.world.run_for(segment_period_ms / 2);
+    const millis arrived_ms = site.publish();
+    on_arrival();
+    site.world.run_for(segment_period_ms / 4);
+    EXPECT_EQ(watched.answers.size(), live);
+    millis last_ms = 0;
+    for (const auto& [who, answer] : watched.answers) {
+      EXPECT_FALSE(answer.plain);
+      last_ms = std::max(last_ms, answer.at_ms);
+    }
+    for (int index = 2 * live; index < 2 * all; ++index) {
+      watched.ask(next, nth(index / 2));
+    }
+    site.world.run_for(segment_period_ms / 4);
+    ++next;
+    return last_ms - arrived_ms;
+  }
+
+  fake_site site{5, 0.3};
+  segment_number next = 0;
+};
+
+TEST(gathering, composites_that_viewers_wait_for_do_not_wait_for_those_of_stock_players) {
+  mixed_site mixed;
+  const std::uint64_t before = mixed.site.world[1].messages_sent;
+  EXPECT_LE(mixed.play(), 12);
+  EXPECT_LE(mixed.site.world[1].messages_sent - before, 2 + tune::steal_from_peers());
+}
+
+TEST(gathering, an_owner_that_is_starved_holds_up_its_site_for_little_longer_than_the_others_take) {
+  mixed_site mixed;
+  for (int segment = 0; segment < 5; ++segment) {
+    const auto stall = [&world = mixed.site.world] {
+      world[3].pause();
+      world.at(world.now_ms() + 140, [&world] { world[3].resume(); });
+    };
+    EXPECT_LE(mixed.play(stall), 65);
+  }
 }
 
 }  // namespace
