@@ -53,7 +53,11 @@ So they may have been slowed further, but we have not shown that. The price of t
 ## Dropping the first case
 
 Later trials on starved hosts showed that the rule on 250 ms without a processor sent 4,188 plain segments where 15 were needed. We deleted it and played the simulations, in which three cases of `starvation_test.cpp` then failed.
-At a fortieth of a processor, for one, 30,905 segments were on time where 31,875 are required. So it stays until a rule by each composite's own deadline replaces it.
+At a fortieth of a processor, for one, 30,905 segments were on time where 31,875 are required.
+
+It now applies only where no composite could be in time: the writes of those who wait for the burst would alone take over 650 ms, which is their `wait` and its grace, and the loop is without a processor for most of that.
+Stock players ask at other moments, and used to be counted too. Otherwise each composite has its own deadline. All of `starvation_test.cpp` passes unchanged.
+In the [trial of a starved relay](slow-machines.md#on-real-processes), one segment was plain before the edge's viewers were moved. That run had the rule deleted, and the final rule is in the later ones.
 
 ## Lasting plain with HD
 
