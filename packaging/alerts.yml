@@ -146,6 +146,13 @@ groups:
           matches: "{{ range query `max by (match) (touchline_match_slow_ratio) > 0` }}{{ .Labels.match }} {{ end }}"
           summary: "Viewers at {{ $labels.site }} wait {{ $value | humanizeDuration }}. 'touchline status' says what is short."
 
+      - alert: TouchlineMachineStarved
+        expr: touchline_slowdown_ratio and touchline_judged_slow == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Work on {{ $labels.node }} takes {{ $value | humanize }} times as long as it should, so its site takes work off it. Check its host's neighbours, or drain it."
+
       - alert: TouchlineVideoLate
         expr: max by (site) (touchline_delay_seconds) > 2
         for: 10s

@@ -10,6 +10,25 @@ const NORMAL_STATES = ["ok", "live", "waiting", "ended"];
 const LASTING_STATES = ["down", "stalled"];
 
 /**
+ * Only the machines that are not well are named in a status.
+ * @param {import("./control-client.js").Site} site
+ * @returns {Condition[]}
+ */
+function machineConditionsOf({ machines, slow = [], draining = [], drained }) {
+  /** @type {(state: string) => (name: string) => Condition} */
+  const inState = (state) => (name) => ({ key: `machine ${name}`, name, state, text: state });
+  const leaving = [
+    ...draining.map(({ name }) => name).map(inState("draining")),
+    ...drained.map(inState("drained")),
+  ];
+  // A whole site has a line of its own.
+  return [
+    ...slow.map(({ name }) => name).map(inState("slow")),
+    ...(leaving.length < machines ? leaving : []),
+  ];
+}
+
+/**
  * @param {import("./control-client.js").Status} status
  * @returns {Condition[]}
  */
@@ -23,6 +42,7 @@ function conditionsOf({ sites, origins, etcd = [], matches }) {
         state,
         text: `${state}, ${shortOf ? `short of ${shortOf}, ` : ""}${up} of ${machines} up`,
       })),
+    ...sites.flatMap(machineConditionsOf),
     ...origins.map(({ name, state }) => ({ key: `origin ${name}`, name, state, text: state })),
     ...etcd.map(({ name, state }) => ({ key: `etcd ${name}`, name, state, text: state })),
     ...matches.map(({ name, state }) => ({ key: `match ${name}`, name, state, text: state })),
@@ -58,9 +78,29 @@ export class ChangeLog {
     return unseen || this.#interrupted ? `by ${clock(timeMs)}` : clock(timeMs);
   }
 
+  /**
+   * Machines that had a line, and that the status no longer names.
+   * @param {import("./control-client.js").Status} status
+   * @returns {Condition[]}
+   */
+  #recovered({ sites }) {
+    const named = new Set(
+      sites.flatMap(({ silent, drained, slow = [], draining = [], unhealthy = [] }) => [
+        ...silent,
+        ...drained,
+        ...[...slow, ...draining, ...unhealthy].map(({ name }) => name),
+      ]),
+    );
+    return [...this.#latest.values()]
+      .map(({ condition }) => condition)
+      .filter(({ key, name, state }) => key.startsWith("machine ") && state === "slow" && !named.has(name))
+      .map((condition) => ({ ...condition, state: "ok", text: "no longer slow" }));
+  }
+
   /** @param {import("./control-client.js").Status} status */
   update(status) {
     const conditions = conditionsOf(status);
+    conditions.push(...this.#recovered(status));
     for (const condition of conditions) {
       const { key, name, state, text } = condition;
       const before = this.#latest.get(key)?.condition;

@@ -25,6 +25,7 @@
  * @property {number} y
  * @property {string[]} silent
  * @property {{name: string, problem: string}[]} [unhealthy]
+ * @property {{name: string, problem: string}[]} [slow]
  * @property {{name: string, shards: number, viewers: number | null, silent?: true}[]} [draining]
  * @property {string[]} drained Safe to stop.
  * @property {Record<string, number>} guests

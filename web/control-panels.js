@@ -90,13 +90,16 @@ const row = (attributes, cells) => html("tr", attributes, ...cells.map((cell) =>
 export const stateOf = (site) =>
   site.state === "draining" && !site.draining?.length ? "drained" : site.state;
 
+/** The most urgent first. A full network has many full sites, which must not hide a slow one. */
+const SITE_STATES = ["down", "degraded", "slow", "plain", "full", "unknown", "draining", "ok"];
+
 /**
  * Sites that want attention come first.
  * @param {Site[]} sites
  */
 export function drawSites(sites) {
   return [...sites]
-    .sort((a, b) => Number(a.state === "ok") - Number(b.state === "ok"))
+    .sort((a, b) => SITE_STATES.indexOf(a.state) - SITE_STATES.indexOf(b.state))
     .map((site) =>
       row({ class: site.state }, [
         site.name,
@@ -124,8 +127,12 @@ function drawDraining({ name, shards, viewers, silent }) {
   return html("li", { class: "warning" }, html("span", {}, "draining"), ` ${name}`, html("small", {}, left));
 }
 
+/** @type {(machine: {name: string, problem: string}, state: string) => HTMLElement} */
+const drawProblem = ({ name, problem }, state) =>
+  html("li", { class: state }, html("span", {}, state), ` ${name}`, html("small", {}, problem));
+
 /**
- * One line for each site that has machines out of service, and one for each machine that is unhealthy or
+ * One line for each site that has machines out of service, and one for each machine that is unhealthy, slow or
  * on its way out.
  * @param {Site[]} sites
  */
@@ -137,17 +144,8 @@ export function drawMachines(sites) {
   };
   const lines = [
     ...sites.flatMap((site) => line(site, site.silent, "down", "silent")),
-    ...sites
-      .flatMap((site) => site.unhealthy ?? [])
-      .map(({ name, problem }) =>
-        html(
-          "li",
-          { class: "unhealthy" },
-          html("span", {}, "unhealthy"),
-          ` ${name}`,
-          html("small", {}, problem),
-        ),
-      ),
+    ...sites.flatMap((site) => site.unhealthy ?? []).map((each) => drawProblem(each, "unhealthy")),
+    ...sites.flatMap((site) => site.slow ?? []).map((each) => drawProblem(each, "slow")),
     ...sites.flatMap((site) => site.draining ?? []).map(drawDraining),
     ...sites.flatMap((site) => line(site, site.drained, "draining", "drained")),
   ];

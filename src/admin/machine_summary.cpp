@@ -42,7 +42,10 @@ void machine_summary::add_load(const status_report& report) {
   limit_ += report.has_limit() ? report.limit() : report.capacity();
   limit_with_reserve_ += report.has_limit_with_reserve() ? report.limit_with_reserve() : report.capacity();
   delay_ms_ = std::max<millis>(delay_ms_, report.delay_ms());
-  if (report.short_of() != 0 && report.short_of() <= static_cast<std::uint32_t>(shortage::network)) {
+  judged_slow_ += report.judged_slow() ? 1 : 0;
+  if (report.judged_slow()) {
+    viewers_short_of_[shortage::processor] += report.viewers();
+  } else if (report.short_of() != 0 && report.short_of() <= static_cast<std::uint32_t>(shortage::network)) {
     viewers_short_of_[static_cast<shortage>(report.short_of())] += report.viewers();
   }
 }
@@ -76,6 +79,9 @@ std::string_view machine_summary::state() const {
   }
   if (serving_ == 0) {
     return "unknown";
+  }
+  if (judged_slow_ > 0) {  // it may have no viewers left, and so no delay
+    return "slow";
   }
   if (places_ >= limit_ || refused_per_s_ > 0) {
     return "full";

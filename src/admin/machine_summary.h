@@ -46,6 +46,7 @@ class machine_summary {
   std::uint32_t silent_ = 0;
   std::uint32_t unwell_ = 0;  // cut off, or with a problem
   std::uint32_t without_feed_ = 0;
+  std::uint32_t judged_slow_ = 0;
   std::uint64_t capacity_ = 0;
   std::uint64_t limit_ = 0;
   std::uint64_t limit_with_reserve_ = 0;

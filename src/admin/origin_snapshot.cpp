@@ -167,6 +167,7 @@ json origin_status::describe_site(site_id id, const network_facts& known, machin
   described.update(summary.to_json());
   described["silent"] = std::move(silent);
   described["unhealthy"] = std::move(unhealthy);
+  described["slow"] = slow_machines_of(id);
   described["draining"] = std::move(draining);
   described["drained"] = std::move(drained);
   described["guests"] = json::object();

@@ -58,6 +58,8 @@ class origin_status {
   void serve(http::response_handle reply);
   /// What serve() sends.
   [[nodiscard]] util::json snapshot() const;
+  /// GET /v1/status/machines: a row for each edge. It is too long for the snapshot, which every site gets.
+  [[nodiscard]] util::json machines() const;
   /// It has every node's report, or has waited long enough for them.
   [[nodiscard]] bool ready() const;
   /// As in key_readiness.h.
@@ -126,6 +128,7 @@ class origin_status {
   [[nodiscard]] network_facts survey(const std::vector<match_figures>& matches) const;
   [[nodiscard]] bool last_reported_drained(node_id edge) const;
   [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
+  [[nodiscard]] util::json slow_machines_of(site_id id) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
   [[nodiscard]] util::json describe_etcd() const;
   /// The URLs of the first few nodes in service that are silent, last said that their /healthz fails, or have

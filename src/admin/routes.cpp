@@ -129,6 +129,7 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   }
   const path_parts path = split_path(request.path);
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
+  const bool of_machines = node_.machines && request.path == "/v1/status/machines";
   const bool of_impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
   // Load balancers check with any method, and HAProxy's default is `OPTIONS /`.
   if (request.path == "/healthz" || request.path == "/readyz" ||
@@ -142,12 +143,14 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
   } else if (of_match && path.size() == 5 && path[3] == "sessions") {
     find_session(request, path, reply);
-  } else if (!of_impressions && request.path != "/metrics" && request.path != "/v1/status") {
+  } else if (!of_impressions && request.path != "/metrics" && request.path != "/v1/status" && !of_machines) {
     reply.problem(404, "This node has no such route. Check the path against the API reference.");
   } else if (!authorise_read(request, reply, secrets_)) {
     return;
   } else if (request.path == "/metrics") {
     reply.respond({.content_type = metrics_type, .body = util::metrics_text()});
+  } else if (of_machines) {
+    reply.json(200, util::dump(node_.machines()));
   } else if (!of_impressions) {
     node_.status(reply);
   } else {

@@ -16,6 +16,7 @@
 #include "model/match_freshness.h"
 #include "model/types.h"
 #include "sessions/session_store.h"
+#include "util/json.h"
 
 namespace touchline::admin {
 
@@ -52,6 +53,8 @@ struct node_facts {
   std::function<millis()> matches_age_ms;
   /// Answers GET /v1/status.
   std::function<void(http::response_handle)> status;
+  /// The body of GET /v1/status/machines. Only an origin has it.
+  std::function<util::json()> machines;
   blob_reader read_blob;
   /// Edges only. An operator has taken it out of service.
   std::function<bool()> draining;

@@ -85,6 +85,8 @@ status_report summarise(const std::deque<reading>& window) {
       })->figures;
   report.set_delay_ms(static_cast<std::uint32_t>(worst.delay_ms));
   report.set_short_of(static_cast<std::uint32_t>(worst.short_of));
+  report.set_slowdown(static_cast<float>(now.figures.slowdown));
+  report.set_judged_slow(now.figures.judged_slow);
   report.set_lingering(now.figures.lingering);
   report.set_holds_deliveries(now.figures.holds_deliveries);
   for (shared_session& each : most_shared(now.figures.shared)) {

@@ -34,6 +34,8 @@ struct edge_figures {
   std::uint32_t limit_with_reserve = capacity;
   millis delay_ms = 0;  // see edge/load/load_controller.h
   shortage short_of = shortage::none;
+  double slowdown = 1;  // see cluster/slow_machines.h
+  bool judged_slow = false;
   /// Viewers served here whose nearest site is another one, by that site.
   std::map<site_id, std::uint32_t> guests;
   std::uint64_t segments_sent = 0;

@@ -18,7 +18,8 @@ enum class topic : std::uint8_t {
   render = 3,
   status = 4,
   keys = 5,
-  witness = 6
+  witness = 6,
+  speed = 7
 };
 
 /// These broadcasts grow with the number of sites, and one origin's is as good as another's, so a site

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "model/types.h"
 
@@ -128,6 +129,18 @@ table status_table(const json& status) {
     made.rows.push_back(status_row(site.at("name"), site));
   }
   made.rows.push_back(status_row("(all)", status.at("network")));
+  return made;
+}
+
+table machine_table(const json& listed) {
+  table made{
+      {"machine", "site", "state", "viewers", "limit", "delay_ms", "slowdown", "feed_lag_ms", "short_of"}};
+  for (const json& machine : listed.at("machines")) {
+    std::vector<json>& row = made.rows.emplace_back(1, machine.at("name"));
+    for (const std::string& column : made.heading | std::views::drop(1)) {
+      row.push_back(machine.at(column));
+    }
+  }
   return made;
 }
 

@@ -20,6 +20,8 @@ struct table {
 
 /// What `touchline status` shows of GET /v1/status: a row a site, then the whole network.
 table status_table(const util::json& status);
+/// The same of GET /v1/status/machines: a row a machine.
+table machine_table(const util::json& listed);
 /// What `touchline impressions` shows of a match's totals.
 table sponsor_table(const util::json& totals);
 table stretch_table(const util::json& totals);

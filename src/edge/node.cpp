@@ -13,6 +13,7 @@
 #include "edge/viewer_server.h"
 #include "feed/subscriber/edge_feed.h"
 #include "io/loop_threads.h"
+#include "io/slowdown_meter.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "util/bytes.h"
@@ -65,7 +66,8 @@ class node final {
                                 util::random_u64()},
                   .takes_viewers = [this] { return !status_.missed_a_rotation(); },
                   .painter = &compositor_.painter(),
-                  .cargo = session_store_->cargo()}),
+                  .cargo = session_store_->cargo(),
+                  .slowdown = [meter = io::slowdown_meter()]() mutable { return meter.take(); }}),
         backups_(context, *feed_, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts()) {
@@ -81,6 +83,7 @@ class node final {
                      [this] { return balancer_weight(places()); });
     }
     feed_->follow_panic([this] { return control_.health().peers().panicking(); });
+    feed_->follow_verdicts([this](node_id machine) { return control_.slow().is_slow(machine); });
     feed_->tell_stranded_sites([this] { return status_.keys_note(); });
     feed_->watch([this](const feed::match& match) { note_feed_lag(match); });
   }
@@ -234,6 +237,8 @@ class node final {
     all.limit_with_reserve = places().limit_with_reserve();
     all.delay_ms = control_.load().delay_ms();
     all.short_of = control_.load().short_of();
+    all.slowdown = control_.slow().own().slowdown;
+    all.judged_slow = control_.slow().is_slow(context_.view.self());
     all.guests = control_.load().from_other_sites();
     all.has_stuck_loop = monitor_.has_stuck_loop();
     all.current = feed_->current();

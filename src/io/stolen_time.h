@@ -1,8 +1,8 @@
 // How much of a virtual machine's time its hypervisor gives to others.
 #pragma once
 
+#include <algorithm>
 #include <array>
-#include <cstdint>
 #include <filesystem>
 #include <fstream>
 #include <numeric>
@@ -17,26 +17,41 @@ class stolen_time {
 
   /// Of all cores' time since the last call. 0 if the kernel does not say.
   double take_share() {
-    std::ifstream file(stat_);
-    std::string label;
-    std::array<std::int64_t, 8> ticks{};  // the last are the stolen ones
-    file >> label;
-    for (std::int64_t& each : ticks) {
-      file >> each;
-    }
-    if (!file) {
-      return 0;
-    }
-    const std::int64_t all_now = std::reduce(ticks.begin(), ticks.end());
-    const std::int64_t all = all_now - std::exchange(all_, all_now);
-    const std::int64_t stolen = ticks.back() - std::exchange(stolen_, ticks.back());
-    return stolen > 0 && stolen <= all ? static_cast<double>(stolen) / static_cast<double>(all) : 0;
+    const ticks spent = take();
+    return spent.stolen > 0 && spent.stolen <= spent.all ? spent.stolen / spent.all : 0;
+  }
+  /// The same time, for each unit that the cores had for their work. An idle core has nothing to steal.
+  double take_per_busy() {
+    constexpr double prior_ticks = 5;
+    const ticks spent = take();
+    return std::max(spent.stolen, 0.0) / (std::max(spent.all - spent.idle - spent.stolen, 0.0) + prior_ticks);
   }
 
  private:
+  struct ticks {
+    double all = 0;
+    double idle = 0;
+    double stolen = 0;
+  };
+
+  ticks take() {
+    std::ifstream file(stat_);
+    std::string label;
+    std::array<double, 8> counts{};  // user, nice, system, idle, iowait, irq, softirq, steal
+    file >> label;
+    for (double& each : counts) {
+      file >> each;
+    }
+    if (!file) {
+      return {};
+    }
+    const ticks before = std::exchange(
+        read_, {std::reduce(counts.begin(), counts.end()), counts[3] + counts[4], counts.back()});
+    return {read_.all - before.all, read_.idle - before.idle, read_.stolen - before.stolen};
+  }
+
   std::filesystem::path stat_;
-  std::int64_t all_ = 0;
-  std::int64_t stolen_ = 0;
+  ticks read_;
 };
 
 }  // namespace touchline::io

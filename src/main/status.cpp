@@ -17,6 +17,7 @@ using util::json;
 struct status_options {
   std::filesystem::path cluster;
   std::string format = "table";
+  bool machines = false;
 };
 
 constexpr millis probe_timeout_ms = 1500;
@@ -77,6 +78,9 @@ void print_machines(const json& site) {
   }
   for (const json& machine : site.value("unhealthy", json::array())) {
     fmt::print("{}: NOT HEALTHY. {}\n", machine.value("name", ""), machine.value("problem", ""));
+  }
+  for (const json& machine : site.value("slow", json::array())) {
+    fmt::print("{}: SLOW. {}\n", machine.value("name", ""), machine.value("problem", ""));
   }
   for (const json& machine : site.value("draining", json::array())) {
     if (machine.value("silent", false)) {
@@ -177,12 +181,16 @@ int run(const status_options& options) {
   const http::http_client_options client = ctl::client_options_for(cluster);
   json status = settled_status(cluster, client);
   const bool origins_healthy = probe_origins(client, status);
+  if (options.machines) {
+    status.update(ctl::read_promptly(ctl::origins_of(cluster), "/v1/status/machines"));
+  }
+  const ctl::table rows = options.machines ? ctl::machine_table(status) : ctl::status_table(status);
   if (options.format == "json") {
     fmt::print("{}\n", status.dump(2));
   } else if (options.format == "csv") {
-    fmt::print("{}", ctl::status_table(status).to_csv());
+    fmt::print("{}", rows.to_csv());
   } else {
-    fmt::print("{}", ctl::status_table(status).to_text());
+    fmt::print("{}", rows.to_text());
     print_details(status);
   }
   const json& state = status.at("network").at("state");
@@ -194,6 +202,7 @@ action declare_status(CLI::App& app) {
   auto options = std::make_shared<status_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
+  app.add_flag("--machines", options->machines, "A row for each edge, with those in trouble first");
   app.footer(
       R"(The exit status is 1 if a node or an etcd member is down, unhealthy or cut off, if a match's video has
 stalled or lags, if impressions have been lost, or if a problem is listed, such as stale totals or shards

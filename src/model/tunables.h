@@ -85,9 +85,9 @@ inline count steal_from_peers({"steal_from_peers", 3, "machines", 0, 100,
 inline ratio outlier_ratio(
     {"outlier_ratio", 4, "times", 1.5, 1000,
      "A machine this much slower than its site's median is ejected from compositing."});
-inline ratio starved_ratio(
-    {"starved_ratio", 2, "times", 1.2, 1000,
-     "A site takes work off a machine whose slowdown is this far above its median, once its delay shows that."});
+inline ratio starved_ratio({"starved_ratio", 2, "times", 1.2, 1000,
+                            "A site takes work off a machine whose slowdown is this far above its median, "
+                            "once its delay shows that."});
 inline duration slowdown_prior_ms(
     {"slowdown_prior_ms", 20, "ms", 1, 1000,
      "Added to both elapsed and processor time, so that one interruption of a short burst ejects nobody."});

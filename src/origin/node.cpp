@@ -174,6 +174,7 @@ class node {
                              const match_user& use) { with_match(std::string(name), needed, reply, use); },
         .matches_age_ms = [this] { return publishing_.feed().age_ms(); },
         .status = [this](http::response_handle reply) { status_.serve(reply); },
+        .machines = [this] { return status_.machines(); },
         .read_blob = std::bind_front(&metadata_cache::read, &publishing_.feed())};
   }
 

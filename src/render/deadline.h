@@ -8,10 +8,10 @@ namespace touchline::render {
 
 /// The scheduler serves these in order.
 enum class urgency : std::uint8_t {
-  live,   // it can still reach a viewer at the live edge within the promise
+  live,     // it can still reach a viewer at the live edge within the promise
   ordered,  // the same, but nobody waits for it yet: stock players will ask for it (standing_orders.h)
-  old,    // for a viewer who is behind
-  spare,  // for a session that is over its quota
+  old,      // for a viewer who is behind
+  spare,    // for a session that is over its quota
 };
 
 struct deadline {

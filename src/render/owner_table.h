@@ -17,8 +17,8 @@ namespace touchline::render {
 class owner_table {
  public:
   owner_table(util::scheduler& clock, cluster::map_view& view, cluster::gossip& gossip,
-              const cluster::peer_health& health, std::uint32_t threads,
-              std::function<double()> own_slowdown, std::function<bool(node_id)> is_slow);
+              const cluster::peer_health& health, std::uint32_t threads, std::function<double()> own_slowdown,
+              std::function<bool(node_id)> is_slow);
 
   /// This machine itself, when no other will do.
   [[nodiscard]] node_id choose(combination variant, const model::catalogue& choices) const;

@@ -27,8 +27,9 @@ render_cache::render_cache(const render_context& context)
           context.clock, context.run, context.threads, context.cores,
           [this](const object_key& key, buffer_chain body) { on_rendered(key, std::move(body)); },
           [this] { on_batch_rendered(); }),
-      owners_(context.clock, context.view, context.gossip, context.health, context.threads,
-              [this] { return slowdown(); }, context.is_slow),
+      owners_(
+          context.clock, context.view, context.gossip, context.health, context.threads,
+          [this] { return slowdown(); }, context.is_slow),
       channel_(context.clock, context.peers, *this),
       hedging_(context.clock),
       route_ahead_timer_(context.clock),

@@ -145,7 +145,7 @@ class render_cache final : peer_channel::receiver {
   standing_orders orders_;
 
   bool holds_urgent_answers_ = false;  // for which peers' viewers are waiting
-  bool may_offer_help_ = false;  // a source or a request has come since the last offer
+  bool may_offer_help_ = false;        // a source or a request has come since the last offer
   std::uint64_t burst_objects_total_ = 0;
   util::timer route_ahead_timer_;
   util::timer route_now_timer_;

@@ -209,7 +209,8 @@ millis render_cache::late_after_ms(const burst_progress& burst, const object& wa
   if (wanted.requested_ms > burst.began_ms || burst.objects < view_.machines_of(view_.own_site()).size()) {
     return health_.timeout_ms();
   }
-  return burst.median_ms ? std::max(2 * *burst.median_ms, tune::review_every_ms()) : tune::max_peer_timeout_ms();
+  return burst.median_ms ? std::max(2 * *burst.median_ms, tune::review_every_ms())
+                         : tune::max_peer_timeout_ms();
 }
 
 bool render_cache::renderer_is_down(const object& wanted) {
@@ -243,7 +244,8 @@ void render_cache::fail_over(const object_key& key, source& from, object& wanted
 
 /// On shared cores the time would be taken from the peers that it was meant to help.
 bool render_cache::has_time_to_spare() const {
-  return !scheduler_.has_work(urgency::live) && slowdown() < max_slowdown_to_hedge && owners_.usable(self_) && !fronts_.any_overloaded();
+  return !scheduler_.has_work(urgency::live) && slowdown() < max_slowdown_to_hedge && owners_.usable(self_) &&
+         !fronts_.any_overloaded();
 }
 
 /// Owners render the most watched first, so this machine starts from the other end.

@@ -15,8 +15,8 @@ constexpr double steal_ms = 8;
 
 /// The offers ride in the burst's bundles.
 void render_cache::offer_help() {
-  if (!scheduler_.idle() || !has_time_to_spare() || scheduler_.burst_cpu_ms() < steal_ms || health_.panicking() ||
-      !std::exchange(may_offer_help_, false)) {
+  if (!scheduler_.idle() || !has_time_to_spare() || scheduler_.burst_cpu_ms() < steal_ms ||
+      health_.panicking() || !std::exchange(may_offer_help_, false)) {
     return;
   }
   const std::vector<node_id>& machines = view_.machines_of(view_.own_site());

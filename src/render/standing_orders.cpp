@@ -38,7 +38,8 @@ void standing_orders::renew(const feed::match& match, visitor order) {
   for (auto& [every_segment, asked] : found->second.wanted) {
     object_key key = every_segment;
     key.source.sequence = match.next();
-    order(key, std::max(asked.recent, asked.earlier), asked.waited_for && *asked.waited_for + 1 >= match.next());
+    order(key, std::max(asked.recent, asked.earlier),
+          asked.waited_for && *asked.waited_for + 1 >= match.next());
     asked.earlier = std::exchange(asked.recent, 0);
   }
 }

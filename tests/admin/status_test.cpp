@@ -419,6 +419,30 @@ TEST_F(Status, AnEdgesOwnTroubleDegradesItsSiteAndIsNamed) {
   EXPECT_EQ(snapshot()["network"]["state"], "ok");
 }
 
+TEST_F(Status, AStarvedMachineIsNamedThoughItHasNoDelayAndItsSiteIsFull) {
+  figures.viewers = figures.limit = 0;
+  figures.slowdown = 6.25;
+  figures.judged_slow = true;
+  run_with_all(5);
+  const json site = snapshot()["sites"][0];
+  EXPECT_EQ(site["state"], "slow");
+  EXPECT_EQ(site["short_of"], "processor");
+  EXPECT_THAT(site["slow"].dump(), HasSubstr(R"("a-m0","problem":"Its work takes 6.2 times)"));
+  EXPECT_EQ(snapshot()["sites"][1]["slow"], json::array());
+}
+
+TEST_F(Status, TheListOfMachinesHasTheLateOneFirst) {
+  others[1].set_delay_ms(900);
+  run_with_all(5);
+  EXPECT_THAT(snapshot()["sites"][1]["slow"].dump(), HasSubstr("900 ms"));
+  const json rows = origin.machines().at("machines");
+  ASSERT_EQ(rows.size(), 2U);
+  EXPECT_EQ(rows[0]["name"], view.node(1).name());
+  EXPECT_EQ(rows[0]["state"], "slow");
+  EXPECT_EQ(rows[1]["state"], "ok");
+  EXPECT_EQ(rows[1]["viewers"], 70);
+}
+
 TEST_F(Status, AFeedThatNoEdgeHasDegradesTheNetworkThoughTheOriginsAreWell) {
   figures.current = false;
   others[1].set_current(false);

@@ -33,6 +33,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="TouchlineNodeDown"}', value: 1 }
 
+  - name: a starved edge that has no viewers left
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_slowdown_ratio{node="s0-m0", site="s0"}', values: 6x12 }
+      - { series: 'touchline_judged_slow{node="s0-m0", site="s0"}', values: 1x12 }
+      - { series: 'touchline_slowdown_ratio{node="s0-m1", site="s0"}', values: 2x12 }
+      - { series: 'touchline_judged_slow{node="s0-m1", site="s0"}', values: 0x12 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineMachineStarved", node="s0-m0"}', value: 1 }
+
   - name: one edge is cut off
     interval: 10s
     input_series:

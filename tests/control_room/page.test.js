@@ -114,6 +114,19 @@ test("the control room", async (t) => {
     assert.match(await page.textContent("#headline"), /etcd1 down.*the totals of final/);
   });
 
+  await t.test("names a slow machine, puts its site before full ones, and says when it ends", async (t) => {
+    const status = troubledNetwork();
+    status.sites.slice(4).forEach((site) => (site.state = "full"));
+    Object.assign(status.sites[30], { state: "slow", slow: [{ name: "s30-m4", problem: "It is starved." }] });
+    const page = await open(t, DESKTOP, status);
+    assert.match(await page.textContent("#machines"), /slow s30-m4It is starved/);
+    assert.match(await page.textContent("#details :is(.slow, .full)"), /^s30slow/);
+    status.sites[30].slow = [];
+    status.sites[5].draining = [{ name: "s5-m1", shards: 8, viewers: 900 }];
+    await page.locator("#change-list li", { hasText: "s30-m4 no longer slow" }).waitFor();
+    await page.locator("#change-list li", { hasText: "s5-m1 draining" }).waitFor();
+  });
+
   await t.test("says that a site is drained or at its capacity, and shows deliveries", async (t) => {
     const page = await open(t, DESKTOP, troubledNetwork());
     assert.match(await page.textContent("#details .draining"), /^s1drained/);

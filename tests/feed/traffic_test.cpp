@@ -67,6 +67,24 @@ class feed_traffic : public ::testing::TestWithParam<std::uint64_t> {
 };
 INSTANTIATE_TEST_SUITE_P(seeds, feed_traffic, ::testing::Values(1, 2));
 
+TEST_P(feed_traffic, machines_that_are_judged_slow_hand_their_relay_duty_over_with_no_loss_of_the_feed) {
+  for (const bool judged : {true, false}) {
+    // The machines of a site come to a verdict up to half a second apart.
+    for (const node_id id : cluster.edges) {
+      cluster.world.at(cluster.world.now_ms() + cluster.world.between(0, 500), [this, id, judged] {
+        cluster.edge(id).follow_verdicts(
+            [this, judged](node_id each) { return judged && calm.callers.contains(each); });
+      });
+    }
+    EXPECT_GT(cluster.world.run_until([this] { return !cluster.all_current(cluster.awake()); }, 2000), 2000);
+    const counts after = play(judged ? "judged" : "recovered", 4);
+    EXPECT_EQ(after.callers.size(), 2 * sites);
+    for (const node_id caller : after.callers) {
+      EXPECT_EQ(calm.callers.contains(caller), !judged);
+    }
+  }
+}
+
 TEST_P(feed_traffic, in_panic_late_heartbeats_change_no_relay) {
   panicking = true;
   cluster.world.network.jitter_ms = 700;

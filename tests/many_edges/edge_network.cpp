@@ -187,6 +187,7 @@ class edge_network::parts {
                            edge_surroundings{.peers = &add_mesh(id),
                                              .disk = &disks.emplace_back(disk_media{.backups_kept = 0}),
                                              .real_feed = true});
+    added.real_feed().follow_verdicts([&added](node_id each) { return added.control.slow().is_slow(each); });
     added.real_feed().follow_panic([&added] { return added.control.health().peers().panicking(); });
     added.costs = usual_costs;
     added.compositor.cost_ms = usual_costs.render_ms;

@@ -90,8 +90,8 @@ TEST(gathering, small_composites_cross_the_site_with_each_report_of_progress) {
   EXPECT_EQ(sent_at_ms.size(), 2);                 // of over 30 batches
 }
 
-/// Each of five machines has 25 ms of work a segment. Live viewers wait for a fifth of it, and stock players ask
-/// for the rest later. Those are more to a combination, so that they would go first by their numbers.
+/// Each of five machines has 25 ms of work a segment. Live viewers wait for a fifth of it, and stock players
+/// ask for the rest later. Those are more to a combination, so that they would go first by their numbers.
 struct mixed_site {
   static constexpr int live = 100;
   static constexpr int all = 400;

@@ -174,7 +174,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
 bool segment_admission::move_can_wait(const viewer_slot& viewer, const feed::match& match,
                                       segment_number number) const {
   const auto held = is_old(match, number) ? nullptr : match.find(number);
-  return held && edge_.clock.now_ms() - held->arrived_local_ms < promised_ms && seats_.has_seat(viewer);
+  return held && edge_.clock.now_ms() - held->arrived_local_ms < promised_ms && seats_.has_seat(viewer) &&
+         !edge_.placement.judged_slow();
 }
 
 void segment_admission::redirect(const http::response_handle& reply, const session_claims& session,

@@ -278,11 +278,14 @@ bool load_controller::overloaded() const {
 
 bool load_controller::plain_only() const {
   // Each composite has its own deadline (plain_lead_ms). All of them miss it only if the writes of those who
-  // wait for a burst would alone outlast their `wait`. And a plain segment takes as long to write: all that it
-  // can take off a burst is the time for which the loop waits for a processor, which compositing may be using.
-  const millis write_ms = std::lround(static_cast<double>(time_to_write_ms(viewers_.watching())) * (1 - stock_share_));
-  const bool no_time_to_composite = write_ms > on_time_ms + answer_within_ms &&
-                                    shared_loop_factor * processor_.denied_ms() > time_to_write_ms(viewers_.watching());
+  // wait for a burst would alone outlast their `wait`. And a plain segment takes as long to write: all that
+  // it can take off a burst is the time for which the loop waits for a processor, which compositing may be
+  // using.
+  const millis write_ms =
+      std::lround(static_cast<double>(time_to_write_ms(viewers_.watching())) * (1 - stock_share_));
+  const bool no_time_to_composite =
+      write_ms > on_time_ms + answer_within_ms &&
+      shared_loop_factor * processor_.denied_ms() > time_to_write_ms(viewers_.watching());
   return processor_.plain_saves_time() && (no_time_to_composite || over_budget());
 }
 

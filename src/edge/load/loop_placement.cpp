@@ -109,7 +109,7 @@ void loop_placement::obey(const loop_orders::order& order) {
     return;
   } else if (order.what == move) {
     viewer->moving_to = order.to;
-    if (viewer->place.displaced) {  // or this machine would carry it through the next burst
+    if (viewer->place.displaced || judged_slow()) {  // or this machine would carry it through the next burst
       parts_.redirect_now(*viewer);
     }
   } else if (order.what == settle) {

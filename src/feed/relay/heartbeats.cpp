@@ -91,7 +91,7 @@ void heartbeats::tell_origins(cluster::topic about, std::string bytes) {
 
 void heartbeats::pulse() {
   subscribers_.prune();
-  relay_selector_.next_round(panicking_(), current());
+  relay_selector_.next_round(panicking_(), current(), is_slow_);
   update_duty();
   wire::packet packet;
   packet.mutable_up()->set_incarnation(incarnation_);

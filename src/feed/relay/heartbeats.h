@@ -65,6 +65,7 @@ class heartbeats {
   void tell_origins(cluster::topic about, std::string bytes);
   void tell_stranded_sites(std::function<std::string()> keys_note) { keys_note_ = std::move(keys_note); }
   void follow_panic(std::function<bool()> panicking) { panicking_ = std::move(panicking); }
+  void follow_verdicts(std::function<bool(node_id)> is_slow) { is_slow_ = std::move(is_slow); }
   gossip_inbox& site_notes() { return site_notes_; }
   gossip_inbox& broadcasts() { return broadcasts_; }
 
@@ -88,6 +89,7 @@ class heartbeats {
   std::function<wire::position()> position_;
   std::function<std::string()> keys_note_;
   std::function<bool()> panicking_ = [] { return false; };
+  std::function<bool(node_id)> is_slow_ = [](node_id) { return false; };
 
   last_seen_table heard_{clock_};       // directly, and through neighbours that have lost the origins
   last_seen_table site_peers_{clock_};  // directly or through a relay

@@ -52,13 +52,15 @@ relay_selector::relay_selector(const util::scheduler& clock, const cluster::map_
       site_peers_(site_peers),
       probe_budget_(probes_a_second, probe_burst, clock.now_ms()) {}
 
-void relay_selector::next_round(bool panicking, bool has_feed) {
+void relay_selector::next_round(bool panicking, bool has_feed, absl::FunctionRef<bool(node_id)> is_slow) {
   ++round_;
   rounds_unserved_ = has_feed ? 0 : std::min(rounds_unserved_ + 1, rounds_to_believe_in_panic);
   holding_ = panicking && rounds_unserved_ < rounds_to_believe_in_panic;
   relays_.clear();
   probes_.clear();
-  const std::vector<node_id> order = relay_order(view_, view_.own_site());
+  std::vector<node_id> order = relay_order(view_, view_.own_site());
+  std::ranges::stable_sort(order, {},
+                           [&](node_id id) { return std::pair(view_.node(id).state(), is_slow(id)); });
   for (const node_id site_peer : order) {
     if (relays_.size() == relays_per_site) {
       break;

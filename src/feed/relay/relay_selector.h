@@ -3,10 +3,12 @@
 //
 // Silence is counted in unanswered pulses, by the clock that leaves out stalls. So a machine that was frozen
 // suspects nobody when it wakes, and machines that share a starved host do not all turn to the origins.
+// A machine that the site has judged to be slow goes to the end of the order.
 // Probes spend from a budget. In panic a machine keeps its relays, unless it has long been without the feed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <vector>
 
@@ -32,7 +34,7 @@ class relay_selector {
                  const last_seen_table& site_peers);
 
   /// Chooses again, and counts one more pulse to each relay. Call it once a heartbeat.
-  void next_round(bool panicking, bool has_feed);
+  void next_round(bool panicking, bool has_feed, absl::FunctionRef<bool(node_id)> is_slow);
   /// A machine that was passed over gets its place back only when it is `ready` to be relied on.
   void answered(node_id site_peer, bool ready);
 

@@ -30,6 +30,8 @@ class edge_feed : public follower, public outage_monitor, public cluster::gossip
   virtual void tell_stranded_sites(std::function<std::string()> keys_note) = 0;
   /// While that is true, this machine keeps its relays (cluster/panic.h).
   virtual void follow_panic(std::function<bool()> panicking) = 0;
+  /// A machine that is slow (cluster/slow_machines.h) is a relay only if no other can be.
+  virtual void follow_verdicts(std::function<bool(node_id)> is_slow) = 0;
 
   // For the one who copies the feed to other loops.
 

@@ -51,6 +51,9 @@ class feed_subscriber : public edge_feed {
   void tell_origins(cluster::topic about, std::string bytes) override;
   void on_broadcast(cluster::topic about, cluster::gossip_handler handler) override;
   void follow_panic(std::function<bool()> panicking) override { beats_.follow_panic(std::move(panicking)); }
+  void follow_verdicts(std::function<bool(node_id)> is_slow) override {
+    beats_.follow_verdicts(std::move(is_slow));
+  }
   void tell_stranded_sites(std::function<std::string()> keys_note) override {
     beats_.tell_stranded_sites(std::move(keys_note));
   }
