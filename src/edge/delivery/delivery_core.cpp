@@ -3,7 +3,8 @@
 namespace touchline::edge {
 
 delivery_core::delivery_core(const delivery_context& context)
-    : health_(context.clock, context.inbox, context.view, context.control.health()),
+    : outage_(context.clock, context.view, context.outage),
+      health_(context.clock, context.inbox, context.view, context.control.health()),
       urls_(context.view, context.signer, context.shared_urls),
       viewers_(context.clock, context.sessions),
       screens_(context.clock, context.sessions, viewers_, context.feed),
@@ -20,7 +21,7 @@ delivery_core::delivery_core(const delivery_context& context)
       edge_{context.clock,
             context.view,
             context.feed,
-            context.outage,
+            outage_,
             feed_waiters_,
             health_,
             context.sessions,
@@ -46,7 +47,7 @@ delivery_core::delivery_core(const delivery_context& context)
     load_.match_changed(match);
     feed_waiters_.notify();
   });
-  context.outage.watch_feed([this] {
+  outage_.watch_feed([this] {
     segments_.feed_changed();
     feed_waiters_.notify();
   });

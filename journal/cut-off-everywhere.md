@@ -1,0 +1,26 @@
+# When every edge thinks that it alone is cut off
+
+**Problem.** An edge that has lost the feed and the other sites answers 503, so that its viewers move. With all packets between nodes lost for 4 s, every edge did that.
+Every stock player hung up, met [a tight door](door.md) at its next URL, and had to get back in afterwards. In [the simulation](simulating-many-edges.md), 24 edges with 250 viewers each were late for 25 s.
+
+From inside, the two faults are the same: no other site answers. Nothing that passes between nodes can tell them apart.
+
+| Option | Verdict |
+|---|---|
+| No 503 during a panic | A site that is really cut off panics too, and would keep its viewers with no video. That breaks promise 4 within the fault budget. |
+| Refuse a tenth as scouts, and wait | Not built. The wait comes out of the 2 s of every real failover. |
+| **Refuse as before, and watch who arrives** | Chosen. Viewers are the one path between sites that still works. |
+
+Players that hold a request are refused at once, and go to their standbys' connections. So within a round trip each edge has strangers from several sites, while few stock players have yet polled.
+Once over 1% of its own number have come from each of three sites (two, in a network of under five), it keeps its viewers for 6 s, as it does when the origins are down. A real failover loses no time.
+
+The 1% is there because broken lines bring a few strangers all the time. The verdict ends by itself, since the others may recover first, and only refusing again can show that. A site that stays cut off after that keeps its viewers for up to 6 s too long.
+It still refuses video after 3 s without word from the origins, as a blackout may have been ordered.
+
+| Seed 1, for each edge and second | Before | After |
+|---|---|---|
+| Viewers' dials in the cut's first and second halves | 156, 275 | 51, 44 |
+| Playlists answered then, with 200 and with 503 | 20 and 50, 0 and 41 | 68 and 1, 167 and 0 |
+
+**That was not the whole cure.** Everyone now kept a connection, and so everyone caught up at once. That offered 2,000 packets a second to hosts that pass 1,800, and the storm began after the cut, where it had begun during it.
+Viewers were still late 16 s later. [The door's entry](door.md) has the rest.
