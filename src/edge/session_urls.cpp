@@ -98,6 +98,17 @@ std::optional<node_id> session_urls::machine_at(std::string_view host_and_port) 
   return std::nullopt;
 }
 
+bool session_urls::is_misdirected(const http::request& request) const {
+  if (request.server_name.empty()) {
+    return false;
+  }
+  const std::string_view host = request.header("Host");
+  return !std::ranges::equal(host.substr(0, host.find(':')), request.server_name, {}, absl::ascii_tolower,
+                             absl::ascii_tolower) &&
+         !is_at(view_.node(view_.self()).public_url(), host) && shared_url_of(request).empty() &&
+         machine_at(host).has_value();
+}
+
 void session_urls::redirect(const http::response_handle& reply, const session_claims& session, node_id to,
                             std::string_view resource, std::string_view query) const {
   // The query came through the HTTP parser, so it holds no control character.

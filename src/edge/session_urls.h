@@ -35,6 +35,9 @@ class session_urls {
   [[nodiscard]] std::vector<std::string> other_edges(std::uint64_t random) const;
   /// The machine that a player names in `from`.
   [[nodiscard]] std::optional<node_id> machine_at(std::string_view host_and_port) const;
+  /// The request names another edge, and has come on a connection that was made for this one. A browser does
+  /// that if the two share an address and a certificate.
+  [[nodiscard]] bool is_misdirected(const http::request& request) const;
   /// 307 to `resource` and `query` under the session's URL on that machine, which must be known.
   void redirect(const http::response_handle& reply, const session_claims& session, node_id to,
                 std::string_view resource, std::string_view query) const;

@@ -129,7 +129,9 @@ void http2_stream::handle(const io::ip_address& peer) {
   if (is_preflight(head)) {
     opened.respond(preflight_response());
   } else {
-    guarded([&] { server_->on_request(request_from(head, body, peer), opened.handle()); });
+    request whole = request_from(head, body, peer);
+    whole.server_name = stream().server_name();
+    guarded([&] { server_->on_request(whole, opened.handle()); });
   }
 }
 

@@ -35,6 +35,8 @@ struct request {
   std::string_view body;   // with any Content-Encoding undone
   http_fields fields;
   io::ip_address peer;  // of the connection, or as its PROXY header says
+  /// In HTTP/2, the name that the connection was made for. A browser may use it for other names too.
+  std::string_view server_name;
 
   /// Empty if absent. Names compare without case.
   [[nodiscard]] std::string_view header(std::string_view name) const;

@@ -275,6 +275,10 @@ bool stream::awaits_client_hello() const {
   return tls_ && tls_->awaits_client_hello();
 }
 
+std::string_view stream::server_name() const {
+  return tls_ ? tls_->server_name() : std::string_view();
+}
+
 bool stream::fall_back_to_plain_text() {
   if (!tls_ || !tls_->peer_is_plain_text()) {
     return false;

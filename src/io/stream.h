@@ -77,6 +77,8 @@ class stream {
   [[nodiscard]] bool awaits_client_hello() const;
   /// For a TLS server: the handshake is over, and has chosen HTTP/2.
   [[nodiscard]] bool speaks_http2() const { return status_.http2; }
+  /// For such a server: the name that the client asked for in the handshake, if any.
+  [[nodiscard]] std::string_view server_name() const;
   /// For a TLS server: if the input ended because the client does not speak TLS, carries on in plain text.
   bool fall_back_to_plain_text();
 

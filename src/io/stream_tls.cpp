@@ -133,6 +133,10 @@ bool stream::tls_layer::shake_hands() {
   }
   established_ = true;
   owner_->status_.http2 = chose_http2(session_.get());
+  if (const char* name = SSL_get_servername(session_.get(), TLSEXT_NAMETYPE_host_name);
+      name != nullptr && owner_->status_.http2) {
+    server_name_ = name;
+  }
   records_ = take_over_records(session_.get());
   if (!records_) {
     SSL_set_read_ahead(session_.get(), 1);

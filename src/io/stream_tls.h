@@ -33,6 +33,7 @@ class stream::tls_layer {
   bool encrypt_batch(bool more_follows = false);
   void queue_session_ticket();
   void forgo_session_ticket();
+  [[nodiscard]] std::string_view server_name() const { return server_name_; }
   void send_close_notify();
 
   [[nodiscard]] bool awaits_client_hello() const;
@@ -66,8 +67,9 @@ class stream::tls_layer {
   bool established_ = false;
   bool ticket_due_ = true;
   bool peer_is_plain_text_ = false;
-  tls_session session_;  // beside `records_`, only until its one ticket or a key update
-  std::string unread_;   // received during the handshake
+  std::string server_name_;  // kept only for HTTP/2
+  tls_session session_;      // beside `records_`, only until its one ticket or a key update
+  std::string unread_;       // received during the handshake
 };
 
 }  // namespace touchline::io

@@ -127,6 +127,10 @@ void router::handle(const http::request& request, http::response_handle reply) {
   if (request.verb == http::method::get && reply.drop_if_abandoned()) {
     return;
   }
+  if (edge_.urls.is_misdirected(request)) {
+    reply.problem(421, "This connection leads to another edge. Ask again on a new one.");
+    return;
+  }
   if (request.path.starts_with(session_prefix)) {
     of_session(request, request.path.substr(session_prefix.size()), reply);
     return;
