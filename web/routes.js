@@ -252,6 +252,31 @@ export class Routes {
   }
 
   /**
+   * Those that are new come last. Gives the session's URL at each.
+   * @param {string[]} entries Each is an edge's URL, a space and its site, as in Touchline-Fallbacks.
+   */
+  add(entries) {
+    const named = entries.slice(0, MAX_URLS - 1).flatMap((entry) => {
+      const [edge, site] = entry.split(" ");
+      if (!/^https?:\/\/[\w[]/.test(edge)) return [];
+      const url = this.#urls.find((each) => sameUrl(each, edge + this.#path)) ?? edge + this.#path;
+      if (!this.#urls.includes(url)) this.#urls.push(url);
+      if (site) this.#sites.set(url, site);
+      return [url];
+    });
+    // The last are those that have failed.
+    const others = this.#urls.filter((url) => url !== this.current && !named.includes(url));
+    const dropped = others.reverse().slice(0, Math.max(this.#urls.length - MAX_URLS, 0));
+    this.#urls = this.#urls.filter((url) => !dropped.includes(url));
+    return named;
+  }
+
+  /** @param {string} entry As for add(). It then comes first. */
+  prefer(entry) {
+    this.#urls = [...new Set([...this.add([entry]), ...this.#urls])];
+  }
+
+  /**
    * The other URLs, in the order to try. Those that may share a fault with this one, or with one that
    * failed lately, come last.
    * @param {string} url

@@ -116,7 +116,7 @@ export class Standby extends EventTarget {
     const { signal } = (this.#request = new AbortController());
     this.#askAgainAt = performance.now() + WAIT_MS - SILENCE_MS;
     this.#state = "held";
-    const target = `${this.url}/standby?wait=${WAIT_MS}&from=${new URL(this.#watched).host}`;
+    const target = `${this.url}/standby?wait=${WAIT_MS}&from=${new URL(this.#watched).host}&fallbacks=1`;
     const answer = await attempt(target, { signal }, WAIT_MS, SILENCE_MS).catch(() => null);
     if (signal.aborted) return;
     if (!answer) {
@@ -128,6 +128,13 @@ export class Standby extends EventTarget {
       this.#askAgainAt = 0;
     } else {
       this.#state = "idle";
+      const fallbacks = answer.headers.get("Touchline-Fallbacks");
+      const better = answer.headers.get("Touchline-Standby-At");
+      if (fallbacks) {
+        this.#routes.add(fallbacks.split(", "));
+        this.#askAgainAt = 0;
+      }
+      if (better) this.#routes.prefer(better);
       this.refresh();
     }
     if (!this.watching) this.dispatchEvent(new Event("end"));

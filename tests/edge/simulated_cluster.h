@@ -130,7 +130,7 @@ class simulated_cluster final : cluster::broadcaster {
     const std::string resource(rest.substr(rest.find('/') + 1));
     const session_claims session = signer_.read_token(rest.substr(0, rest.find('/'))).value();
     if (resource == "standby") {
-      machine.core.standbys().get(request, reply);
+      machine.core.standbys().get(request, session.session, reply);
     } else {
       machine.core.segments().get({request, reply, session, machine.feed.match(match)}, std::stoul(resource));
     }

@@ -21,7 +21,8 @@ struct standby : ::testing::Test {
   simulated_connection& watch(const std::string& from, millis wait_ms = 45'000) {
     simulated_connection& connection = connections.emplace_back();
     const http::response_handle reply = connection.open(net.edges[fallback]);
-    net.edges[fallback].core.standbys().get({.query = fmt::format("wait={}&from={}", wait_ms, from)}, reply);
+    net.edges[fallback].core.standbys().get({.query = fmt::format("wait={}&from={}", wait_ms, from)}, {},
+                                            reply);
     return connection;
   }
   simulated_connection& watch_own(millis wait_ms = 45'000) { return watch(std::to_string(own), wait_ms); }
@@ -63,6 +64,25 @@ TEST_F(standby, finds_a_machine_whose_default_port_is_named) {
   net.run_s(2);
   EXPECT_FALSE(held.last);
   EXPECT_TRUE(other_port.last);
+}
+
+TEST_F(standby, ends_when_the_session_gains_a_replica_if_its_player_can_learn_of_that) {
+  const auto set_state = [this](node_id machine, cluster::node_state state) {
+    cluster::cluster_map map = net.edges[fallback].view.map();
+    map.set_epoch(map.epoch() + 1);
+    map.mutable_nodes(static_cast<int>(machine))->set_state(state);
+    net.edges[fallback].view.adopt(map);
+    net.run_s(2);
+  };
+  const node_id third = 3 - own - fallback;
+  const simulated_connection& learner = watch(fmt::format("{}&fallbacks=1", own));
+  const simulated_connection& released = watch_own();
+  set_state(third, cluster::dead);
+  EXPECT_FALSE(learner.last);
+  set_state(third, cluster::active);
+  EXPECT_THAT(learner.last.value().headers,
+              HasSubstr("Touchline-Fallbacks: http://0 s0, http://1 s1, http://2 s2\r\n"));
+  EXPECT_FALSE(released.last);
 }
 
 TEST_F(standby, is_dropped_soon_after_its_connection_closes) {

@@ -269,7 +269,9 @@ test("it opens no standby until the time that its join gave", async (t) => {
 function secureSession(t, answer) {
   const asked = [];
   t.mock.method(globalThis, "fetch", (url, init) => {
-    asked.push(url.replace(/https:\/\/(\w)(\/v1\/s\/TOKEN)?/, "$1 ").replace(/wait=\d+&?|&?from=a/g, ""));
+    asked.push(
+      url.replace(/https:\/\/(\w)(\/v1\/s\/TOKEN)?/, "$1 ").replace(/wait=\d+&?|&?from=a|&fallbacks=1/g, ""),
+    );
     const response = answer(asked.at(-1));
     if (response) return Promise.resolve(response);
     return new Promise((_, reject) => init.signal?.addEventListener("abort", reject));
@@ -286,6 +288,34 @@ test("when the standby raises the alarm, it hedges there", async (t) => {
   const { session, asked } = secureSession(t, (request) => answers[request]);
   assert.equal(text(await session.segment(5, signal)), "video");
   assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "b /5.m4s?hedge=1"]);
+});
+
+test("it moves its standby to the edge that can watch its own, and fails over there", async (t) => {
+  const empty = (headers) => new Response(null, { status: 204, headers });
+  const answers = {
+    "b /standby?": empty({ "Touchline-Standby-At": "https://d far" }),
+    "d /standby?": empty({ "Touchline-Silent": "1" }),
+    "d /5.m4s?hedge=1": new Response("video"),
+  };
+  const { session, asked } = secureSession(t, (request) => answers[request]);
+  assert.equal(text(await session.segment(5, signal)), "video");
+  assert.deepEqual(asked.toSorted(), ["a /5.m4s?", ...Object.keys(answers)].toSorted());
+});
+
+test("it learns of edges from its standby, and opens that again at once", async (t) => {
+  const headers = { "Touchline-Fallbacks": "https://b b, nonsense, https://d far" };
+  const news = [new Response(null, { status: 204, headers })];
+  const { session, asked } = secureSession(t, (request) =>
+    request === "b /standby?"
+      ? news.pop()
+      : new Promise((resolve) => setTimeout(resolve, 50, new Response("video"))),
+  );
+  await session.segment(5, signal);
+  assert.equal(asked.filter((request) => request === "b /standby?").length, 2);
+  assert.deepEqual(
+    session.toJSON().urls,
+    ["a", "b", "c", "d"].map((host) => `https://${host}${PATH}`),
+  );
 });
 
 test("when its connection breaks, it waits for the alarm and then asks the fallback", async (t) => {

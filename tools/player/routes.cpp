@@ -1,12 +1,17 @@
 #include "player/routes.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+
+#include "http/http_client.h"
 
 namespace touchline::player {
 namespace {
 
 /// How long a URL that failed, and the others of its site, stay at the end of the order.
 constexpr millis avoid_ms = 30'000;
+constexpr std::size_t max_urls = 8;
 
 }  // namespace
 
@@ -35,6 +40,38 @@ void routes::served(std::string_view site) {
     listed_.push_back(current_);  // the join's may have left service since
   }
   std::erase_if(failures_, [&](const failure& each) { return each.where.origin == current_.origin; });
+}
+
+routes::route routes::parse(std::string_view entry) {
+  const std::pair<std::string, std::string> parts =
+      absl::StrSplit(absl::string_view(entry.data(), entry.size()), absl::MaxSplits(' ', 1));
+  return {http::split_url(parts.first).origin, parts.second};
+}
+
+void routes::learn(std::string_view entries) {
+  std::vector<std::string> named{current_.origin};
+  for (const absl::string_view entry :
+       absl::StrSplit(absl::string_view(entries.data(), entries.size()), ", ")) {
+    const route added = parse({entry.data(), entry.size()});
+    if (!added.origin.empty() && named.size() < max_urls) {
+      named.push_back(added.origin);
+      if (std::ranges::count(listed_, added.origin, &route::origin) == 0) {
+        listed_.push_back(added);
+      }
+    }
+  }
+  // The last are those that have failed.
+  for (std::size_t index = listed_.size(); index-- > 0 && listed_.size() > max_urls;) {
+    if (std::ranges::count(named, listed_[index].origin) == 0) {
+      listed_.erase(listed_.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
+}
+
+void routes::prefer(std::string_view entry) {
+  learn(entry);
+  std::ranges::stable_partition(
+      listed_, [origin = parse(entry).origin](const route& each) { return each.origin == origin; });
 }
 
 void routes::mark_failed(std::string_view origin, millis now_ms) {

@@ -33,6 +33,10 @@ class routes {
   void move_to(std::string_view origin);
   /// The current machine has answered, and is one of the URLs from now on. `site` is empty if it did not say.
   void served(std::string_view site);
+  /// Takes "URL SITE, URL SITE", as Touchline-Fallbacks has it. Those that are new come last.
+  void learn(std::string_view entries);
+  /// The same for one entry, which then comes first.
+  void prefer(std::string_view entry);
   void mark_failed(std::string_view origin, millis now_ms);
 
   /// The other URLs, in the order to try. Those that may share a fault with the current one, or with
@@ -59,6 +63,7 @@ class routes {
     millis at_ms = 0;
   };
 
+  [[nodiscard]] static route parse(std::string_view entry);
   [[nodiscard]] route find(std::string_view origin) const;
 
   std::vector<route> listed_;

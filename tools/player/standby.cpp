@@ -56,10 +56,10 @@ void standby::refresh(std::unique_ptr<edge_connection> spare) {
   connection_ = std::move(next);
   ask_again_ms_ = now_ms + wait_ms - silence_ms;
   state_ = state::held;
-  connection_->send(
-      {.target = fmt::format("{}/standby?wait={}&from={}", session_path_(), wait_ms, host_of(watched_)),
-       .timeout_ms = wait_ms + silence_ms},
-      std::bind_front(&standby::answered, this));
+  connection_->send({.target = fmt::format("{}/standby?wait={}&from={}&fallbacks=1", session_path_(), wait_ms,
+                                           host_of(watched_)),
+                     .timeout_ms = wait_ms + silence_ms},
+                    std::bind_front(&standby::answered, this));
 }
 
 void standby::answered(const http::client_response& response) {
@@ -68,6 +68,11 @@ void standby::answered(const http::client_response& response) {
     routes_.mark_failed(origin_, group_.loop().now_ms());
     postpone_after_fault();
   } else if (state_ == state::idle) {
+    if (const std::string_view fallbacks = response.header("Touchline-Fallbacks"); !fallbacks.empty()) {
+      routes_.learn(fallbacks);
+      ask_again_ms_ = 0;
+    }
+    routes_.prefer(response.header("Touchline-Standby-At"));
     refresh();
   } else if (alarmed()) {
     ask_again_ms_ = 0;

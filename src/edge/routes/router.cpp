@@ -333,7 +333,7 @@ void router::dispatch_get(const session_request& request, std::string_view resou
     with_names(edge_, request, {named(id)},
                [this, id](const session_request& again) { serve_key(edge_, again, id); });
   } else if (resource == "standby") {
-    to_.standbys.get(request.http, request.reply);
+    to_.standbys.get(request.http, request.session.session, request.reply);
   } else if (resource == "timeline") {
     serve_timeline(to_.playlists.timelines(), request);
   } else if (resource == "result") {
