@@ -61,3 +61,30 @@ An edge can end such a storm only by serving the players so that they stay, and 
 With the window made deaf by tunables, real edges at 1,600 packets stormed as before. So that change was not kept. What else holds those requests is not traced.
 
 **Every limit was 0 after a cut.** An edge that comes back shares the others' limits while their links seem full, and one that does so reports none. Here all had come back at once. An edge that has only lost the feed now keeps its own.
+
+## What holds the stock players' requests
+
+We counted, in [the simulation](simulating-many-edges.md), how each request ended: answered, held by the edge, lost in the host's queue, or never let in. There were 24 edges with 250 viewers each, at 1,600 packets, and a fifth were stopped for 4 s.
+
+The storm begins at a few fallbacks, whose queues fill 4 to 6 s before any edge panics, so the door comes late. Of the stock players that it then lets in, about a quarter get their segment. The rest are held or queued for over 800 ms, in equal parts.
+Meanwhile the window's waits teach the edge that its link is thin, and its limit falls from 312 to 150. Repeated `POST`s of receipts take a third of the dials that pass.
+
+`experiments/door_by_queue/knobs.patch` has what we tried. *By the queue* means that the door's share falls by 40% every 100 ms while the host has a queue, and otherwise rises by 15%, with or without a panic.
+The *true* queue is the simulated host's, over 80 ms. The *seen* one is the least delay of the window's last three probes, over 40 ms. All 6,000 viewers were admitted in each run, which ends 16 s after the stop.
+
+| Change | Late | Plain | Overdue at the end | On time after |
+|---|---|---|---|---|
+| None | | | About 2,700 | Over 50 s |
+| In a panic, a stock player with no lease gets plain video after 250 ms, and playlists skip the replicas | 4,382 | 5,463 | 2,132 | |
+| That, with the window always open and the ledger at its usual pace | 3,431 | 3,638 | 2,819 | |
+| The door goes by the true queue | 3,847 | 21 | 851 | |
+| That, with plain video after 300 ms at any time | 771 | 1,846 | 0 | 13 s |
+| **By the true queue, with the window always open** | 29 | 0 | 0 | 3 s |
+| By the seen queue | 4,678 | 247 | 1,394 | |
+| That, with the window open while the door is tight: seeds 1 and 2 | 22; 1,696 | 0; 63 | 0; 155 | 2 s; over 16 s |
+| That, but the window only leaves those waits out of the link's estimate: seeds 1 and 2 | 1,119; 534 | 116; 105 | 0; 0 | 12 s; 15 s |
+
+We had expected leases to be what held the requests. They were not: the cure needs no plain video. It needs both a door that shuts within a few hundred milliseconds, and an edge that does not blame its link.
+
+**None of this was kept.** With the last row's rules, 25 of the edge's other 912 simulations failed, nearly all on thin or shared links. A queue of video and a queue of callers look the same to the window, and they need opposite answers.
+The next thing to try is a signal that only callers can raise, such as a queue while the edge sends far less than its stated rate. After a cut between nodes, no variant was on time within 16 s, though the best halved the late segments.
