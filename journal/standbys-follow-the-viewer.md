@@ -18,3 +18,19 @@ A standby also ends when its session gains a replica in service, and every ordin
 We first meant each list to replace the player's order. But a viewer who cannot reach its first fallback would then go back to it every 45 s. So new URLs go last.
 
 Stock players have no standby, and learn of new edges only when they load the master playlist again.
+
+## An even spread
+
+A machine has eight shards, and each puts another replica first. But a replica in a neighbouring site goes last, since [neighbours fail together](bugs/second-fallback-was-the-lost-neighbour.md).
+That shard's viewers then fell on its own two or three other replicas, and not on all the machine's fallbacks. They now take turns at all of them. Some then land on an edge that is no replica of theirs, whose rounds may pass through gateways.
+
+| Network | The worst machine's fullest fallback, over its mean: before, after | The share of an edge that stock players may fill: before, after |
+|---|---|---|
+| 5 sites of 4 | 1.0, 1.0 | 45.3%, 46.2% |
+| 6 sites of 3 | 1.25, 1.0 | 49.1%, 49.6% |
+| 10 sites of 1 | 2.5, 1.0 | 63.3%, 69.3% |
+| 40 sites of 25 | 1.5, 1.0 | 70.0%, 72.0% |
+
+These are worked out from the shard maps, for one lost machine. A neighbour still gets nobody, and is not in the mean.
+
+We did not give a machine a fallback in every site. Each would need its keepalives, so 39 of them would stretch the gap from 200 ms to a second, and a lost site would leave strangers at every edge, which [costs half as many messages again](constant-work.md).

@@ -1,6 +1,7 @@
 #include "placement/failover_policy.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "placement/rendezvous_hash.h"
@@ -30,6 +31,16 @@ site_id site_neighbours::nearest_to(site_id site) const {
   return known->second;
 }
 
+const std::vector<shard_id>& site_neighbours::shards_of(node_id machine) const {
+  if (shards_by_home_.empty()) {
+    shards_by_home_.resize(map_.nodes_size());
+    for (int id = 0; id < map_.shards_size(); ++id) {
+      shards_by_home_.at(map_.shards(id).home()).push_back(id);
+    }
+  }
+  return shards_by_home_.at(machine);
+}
+
 const cluster::shard_entry* shard_of(const cluster::map_view& map, const session_id& session) {
   const auto& shards = map.map().shards();
   return session.shard < static_cast<shard_id>(shards.size()) ? &shards[static_cast<int>(session.shard)]
@@ -54,7 +65,7 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
 
 player_routes::player_routes(const cluster::map_view& map, shard_id shard, node_id machine,
                              const site_neighbours& neighbours)
-    : route_(route_of(map, {.shard = shard}, machine)) {
+    : map_(map), route_(route_of(map, {.shard = shard}, machine)) {
   if (route_.size() < replicas_for_two_losses) {
     return;
   }
@@ -65,12 +76,33 @@ player_routes::player_routes(const cluster::map_view& map, shard_id shard, node_
   };
   turning_from_ = is_apart(route_[1]) ? 2 : 1;
   turning_to_ = std::stable_partition(route_.begin() + 1, route_.end(), is_apart) - route_.begin();
+  // The map is about to redraw a shard that lacks a replica.
+  if (turning_from_ == 1 && in_service(map, route_.back())) {
+    std::set<node_id> all;
+    for (const shard_id each : neighbours.shards_of(machine)) {
+      std::ranges::copy_if(shard_of(map, {.shard = each})->replicas(), std::inserter(all, all.end()),
+                           is_apart);
+    }
+    // In a small network, they are this shard's own.
+    if (std::ssize(all) > turning_to_ - turning_from_ && shard_of(map, {.shard = shard})->home() == machine) {
+      firsts_.assign(all.begin(), all.end());
+    }
+  }
 }
 
 std::vector<node_id> player_routes::of(std::uint64_t random) const {
   std::vector<node_id> route = route_;
   const auto first = route.begin() + turning_from_;
-  std::rotate(first, first + static_cast<std::ptrdiff_t>(random % count()), route.begin() + turning_to_);
+  std::rotate(first, first + static_cast<std::ptrdiff_t>(random % turns()), route.begin() + turning_to_);
+  if (!firsts_.empty()) {
+    const node_id front = firsts_[random / turns() % firsts_.size()];
+    // It takes the place of the replica in its own site, or else of the last.
+    const auto place = std::find_if(route.begin() + 1, route.end() - 1, [&](node_id each) {
+      return map_.node(each).site() == map_.node(front).site();
+    });
+    *place = front;
+    std::rotate(route.begin() + 1, place, place + 1);
+  }
   return route;
 }
 

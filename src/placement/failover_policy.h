@@ -23,7 +23,7 @@ const cluster::shard_entry* shard_of(const cluster::map_view& map, const session
 /// The machine, then the session's other replicas: those in other sites first, and those out of service last.
 std::vector<node_id> route_of(const cluster::map_view& map, const session_id& session, node_id machine);
 
-/// Remembers each site's nearest, for as long as that map stays as it is.
+/// Remembers each site's nearest, and each machine's shards, for as long as that map stays as it is.
 class site_neighbours {
  public:
   explicit site_neighbours(const cluster::cluster_map& map) : map_(map) {}
@@ -32,31 +32,39 @@ class site_neighbours {
   [[nodiscard]] bool are_neighbours(site_id one, site_id other) const {
     return nearest_to(one) == other || nearest_to(other) == one;
   }
+  /// Those whose home it is.
+  [[nodiscard]] const std::vector<shard_id>& shards_of(node_id machine) const;
 
  private:
   [[nodiscard]] site_id nearest_to(site_id site) const;
 
   const cluster::cluster_map& map_;
   mutable absl::flat_hash_map<site_id, site_id> nearest_;
+  mutable std::vector<std::vector<shard_id>> shards_by_home_;
 };
 
 /// The URLs of a shard's joins at one machine. Where two sites may be lost at once, the likeliest two are
-/// neighbours, so the machine's come after its other fallbacks. The shard map spreads only first fallbacks
-/// evenly, so the sessions take turns at the rest.
+/// neighbours, so the machine's come after its other fallbacks. A shard whose first replica is put back like
+/// that shares its sessions among all the machine's other fallbacks, so that each gets as many. The shard map
+/// spreads only first fallbacks evenly, so the sessions take turns at the rest.
 class player_routes {
  public:
   player_routes(const cluster::map_view& map, shard_id shard, node_id machine,
                 const site_neighbours& neighbours);
 
   /// How many differ. Each is as likely as the others.
-  [[nodiscard]] std::uint64_t count() const {
-    return std::max<std::uint64_t>(turning_to_ - turning_from_, 1);
-  }
+  [[nodiscard]] std::uint64_t count() const { return turns() * std::max<std::uint64_t>(firsts_.size(), 1); }
   /// For the session with that random part.
   [[nodiscard]] std::vector<node_id> of(std::uint64_t random) const;
 
  private:
+  [[nodiscard]] std::uint64_t turns() const {
+    return std::max<std::uint64_t>(turning_to_ - turning_from_, 1);
+  }
+
+  const cluster::map_view& map_;
   std::vector<node_id> route_;
+  std::vector<node_id> firsts_;  // of which one goes in front, if there are any
   std::ptrdiff_t turning_from_ = 0;
   std::ptrdiff_t turning_to_ = 0;
 };

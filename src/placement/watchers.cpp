@@ -7,26 +7,17 @@
 
 namespace touchline::placement {
 
-void watchers::follow_map() {
-  if (std::exchange(epoch_, map_.map().epoch()) == map_.map().epoch()) {
-    return;
-  }
-  neighbours_.emplace(map_.map());
-  shards_by_home_.assign(map_.map().nodes_size(), {});
-  for (int id = 0; id < map_.map().shards_size(); ++id) {
-    shards_by_home_.at(map_.map().shards(id).home()).push_back(id);
-  }
-}
-
 bool watchers::watches(node_id edge, node_id machine) const {
-  return std::ranges::any_of(shards_by_home_[machine], [&](shard_id id) {
+  return std::ranges::any_of(neighbours_->shards_of(machine), [&](shard_id id) {
     return std::ranges::count(shard_of(map_, {.shard = id})->replicas(), edge) > 0;
   });
 }
 
 std::optional<node_id> watchers::better_for(const session_id& session, node_id machine) {
-  follow_map();
-  const std::vector<shard_id>& own = shards_by_home_.at(machine);
+  if (std::exchange(epoch_, map_.map().epoch()) != map_.map().epoch()) {
+    neighbours_.emplace(map_.map());
+  }
+  const std::vector<shard_id>& own = neighbours_->shards_of(machine);
   if (own.empty() || watches(map_.self(), machine)) {
     return std::nullopt;
   }

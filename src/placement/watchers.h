@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "placement/failover_policy.h"
 
@@ -18,12 +17,10 @@ class watchers {
   [[nodiscard]] std::optional<node_id> better_for(const session_id& session, node_id machine);
 
  private:
-  void follow_map();
   [[nodiscard]] bool watches(node_id edge, node_id machine) const;
 
   const cluster::map_view& map_;
   std::optional<std::uint64_t> epoch_;  // of the map that the rest follows
-  std::vector<std::vector<shard_id>> shards_by_home_;
   std::optional<site_neighbours> neighbours_;
 };
 

@@ -4,6 +4,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <map>
+#include <ranges>
+#include <set>
+
 #include "placement/failover_policy.h"
 #include "sessions/test_map.h"
 
@@ -70,6 +74,31 @@ TEST(failover_reserve, the_worst_loss_nearly_fills_some_edge_with_stock_players_
       EXPECT_LE(fullest, 1.001) << sites << " sites of " << machines;
       EXPECT_GT(fullest, sites == 5 ? 0.88 : 0.9) << sites << " sites of " << machines;
     }
+  }
+}
+
+TEST(player_routes, spread_a_lost_machines_viewers_evenly_over_edges_in_five_sites) {
+  for (const auto& [sites, machines] :
+       {std::pair{5U, 1U}, {5U, 4U}, {6U, 3U}, {10U, 1U}, {10U, 5U}, {40U, 25U}}) {
+    const filled_network net(testing::test_map(sites, machines, 1));
+    double worst = 0;
+    for (node_id lost = 0; lost < sites * machines; ++lost) {
+      std::map<node_id, double> arriving;
+      const std::vector<shard_id>& shards = net.neighbours.shards_of(lost);
+      for (const shard_id id : shards) {
+        const player_routes routes(net.view, id, lost, net.neighbours);
+        for (std::uint64_t turn = 0; turn < routes.count(); ++turn) {
+          const std::vector<node_id> route = routes.of(turn);
+          arriving[route.at(1)] += 1.0 / static_cast<double>(shards.size() * routes.count());
+          std::set<site_id> apart;
+          std::ranges::for_each(route, [&](node_id each) { apart.insert(net.view.node(each).site()); });
+          ASSERT_EQ(apart.size(), 5) << sites << " sites of " << machines;
+        }
+      }
+      worst = std::max(
+          worst, std::ranges::max(arriving | std::views::values) * static_cast<double>(arriving.size()));
+    }
+    EXPECT_LE(worst, 1.15) << sites << " sites of " << machines;
   }
 }
 
