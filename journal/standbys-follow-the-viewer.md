@@ -34,3 +34,17 @@ That shard's viewers then fell on its own two or three other replicas, and not o
 These are worked out from the shard maps, for one lost machine. A neighbour still gets nobody, and is not in the mean.
 
 We did not give a machine a fallback in every site. Each would need its keepalives, so 39 of them would stretch the gap from 200 ms to a second, and a lost site would leave strangers at every edge, which [costs half as many messages again](constant-work.md).
+
+## Are standbys worth keeping?
+
+We simulated the C++ player over HTTPS, with and without them, on ten edges in ten sites. Each edge is 30 times slower than a real core, and has 150 viewers. One or two sites go silent 10 s after the last join. There are five seeds, and all 1,500 viewers were admitted in each run.
+
+| | With standbys | Without |
+|---|---|---|
+| Connections for each viewer who joins | 2 | 1 |
+| One site: the longest wait, ms | 267 to 485 | 1,350 to 1,882 |
+| Connections for each displaced viewer, within 4 s and within 16 s | 0.03 or less; 1.3 to 1.5 | 1.3 to 1.6; the same |
+| Two sites: the longest wait, ms | 269 to 503 | 1,727 to 2,573 |
+| Late segments then | None | 0 to 32, in four runs of five |
+
+They stay. They double the connections of a join, but move a failover's handshakes out of the moment when there is no time for them. The two sites were not chosen as neighbours, and no stock players took part.
