@@ -157,7 +157,9 @@ void bounded_placement::place(const pending_join& join) {
       .connected = true,
       .loop = join.loop,
       .key = random_(),
-      .owner = surge_.fills_loop() ? map_.self() : machine_.owner_of(join.match, join.choice)};
+      .owner = surge_.fills_loop() || !search_.can_afford_to_choose()
+                   ? map_.self()
+                   : machine_.owner_of(join.match, join.choice)};
   search_.find(joiner, plan_for_join(), {}, charged::if_in_vain, [this, join](std::optional<placed> found) {
     if (!found && machine_.joins_must_wait()) {
       queue(join);  // others' joins came in during the search

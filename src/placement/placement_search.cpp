@@ -15,6 +15,8 @@ constexpr int max_sites_tried = 16;
 constexpr int max_sites_doubted = 8;
 /// The budget saves up for this long, which lets a lost machine's viewers be spread over a site at once.
 constexpr double ask_savings_s = 2.5;
+/// A network of 1,000 edges takes 60,000 joins a second within this.
+constexpr double join_asks_per_s = 64;
 
 void write(const admission_request& viewer, wire::ask& out) {
   if (!viewer.joining) {
@@ -59,7 +61,8 @@ placement_search::placement_search(util::scheduler& clock, rpc::transport& peers
       loads_(loads),
       picker_(clock, peers, post, map, health, loads),
       next_id_(util::random_u64()),  // so that an answer from before a restart matches nothing
-      budget_(tune::asks_per_s(), tune::asks_per_s() * ask_savings_s, clock.now_ms()) {}
+      budget_(tune::asks_per_s(), tune::asks_per_s() * ask_savings_s, clock.now_ms()),
+      join_budget_(join_asks_per_s, join_asks_per_s * ask_savings_s, clock.now_ms()) {}
 
 void placement_search::find(const admission_request& viewer, plan passes, const scope& where, charged cost,
                             on_found done) {
@@ -141,6 +144,8 @@ void placement_search::ask(std::uint64_t id, search& active, node_id peer) {
     if (active.cost == charged::all) {
       budget_.spend(clock_.now_ms());
       paid_departure_ = post_.departures();
+    } else if (active.viewer.joining && can_afford_to_choose()) {
+      join_budget_.spend(clock_.now_ms());
     }
   }
   ++active.asks;

@@ -45,6 +45,8 @@ class placement_search {
   [[nodiscard]] bool panicking() const;
   /// The budget has an ask left. Asks that leave together are all allowed, and it is then in debt for them.
   [[nodiscard]] bool can_afford_ask() const;
+  /// A join that could stay here may ask for a better place. Joins have a budget of their own for that.
+  [[nodiscard]] bool can_afford_to_choose() const { return join_budget_.available(clock_.now_ms()) > 0; }
 
  private:
   struct search {
@@ -86,6 +88,7 @@ class placement_search {
   absl::node_hash_map<std::uint64_t, search> searches_;
   std::uint64_t next_id_;
   util::token_bucket budget_;
+  util::token_bucket join_budget_;
   std::optional<std::uint64_t> paid_departure_;  // the courier's, in which the budget was last spent
   prometheus::Counter& requests_ =
       util::counter("touchline_placement_asks_total", "Messages that asked another machine for places.");

@@ -100,6 +100,17 @@ TEST_P(placement_budget, a_surge_fills_every_site_over_a_few_links_to_other_site
   EXPECT_LE(tap.most_links(), 9 + 2);
 }
 
+TEST_P(placement_budget, joins_that_outrun_their_budget_stay_where_they_came) {
+  match_day day({.sites = 1, .machines = 10, .capacity = 2000, .seed = GetParam()});
+  const wiretap tap(day.sites);
+  day.audience.join(0, 16'000, 4000);
+  day.run_s(5);
+  RecordProperty("messages", std::to_string(tap.messages));
+  EXPECT_EQ(day.audience.seen.joins_refused, 0);
+  EXPECT_LT(tap.messages, 16'000);
+  EXPECT_LT(day.fullest_machine(), 1700);
+}
+
 TEST_P(placement_budget, nobody_is_moved_while_most_links_seem_full) {
   match_day day({.sites = 12, .capacity = 130, .seed = GetParam()});
   day.fill(100);
