@@ -1,7 +1,5 @@
 # A drain sends other edges' viewers to the CDN
 
-This bug is open.
-
 **Found by** the fifth tester of clients, a model.
 
 **How it shows.** Links are full, and one of four edges, with 90 apps, is drained. Of the 27 viewers with overlays at the other edges, 9 go to the CDN and stay there, and 8 newcomers get their places. They lose about 100 impressions in 20 s, which the newcomers mostly earn. Nothing is late.
@@ -16,4 +14,7 @@ This bug is open.
 
 The last two were undone, since what sends the remaining viewers away was not found. They also failed `few_viewers.a_cdn_takes_as_many_as_the_link_cannot_send_a_backlog_to_in_time`, whose viewers make no request and so count as reservations.
 
-**Test.** `cdn_queue.known_issue_places_reserved_for_viewers_who_have_not_come_send_others_there` is expected to fail.
+**Fix.** [The list for seats](../who-fits.md) now says who goes to the CDN. It has no reservations in it, and it sends the last to have come. Before, a mean over all places decided, and whoever asked next was sent.
+The length of a burst's queue also counted the requests of those who were already at the CDN, up to the number of places. It is now bounded by the list's viewers on the link.
+
+**Tests.** `cdn_queue.places_reserved_for_viewers_who_have_not_come_send_nobody_there` and `nor_do_the_apps_of_a_drained_edge_when_they_come`. The tester's story was not played again on real processes.

@@ -70,7 +70,7 @@ class control_core {
                                context_.threads, context_.placement.cores,
                                std::bind_front(&cluster::slow_machines::is_slow, &slow_)}};
   machine_load load_{{context_.clock, context_.inbox, context_.peers, context_.view, context_.gossip,
-                      health_.peers(), context_.outage, context_.placement, context_.loops, context_.threads,
+                      health_.peers(), context_.outage, context_.placement, context_.loops,
                       context_.takes_viewers, context_.painter, &cache_}};
 };
 

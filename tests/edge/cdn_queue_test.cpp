@@ -1,6 +1,4 @@
 // Who is sent to the CDN from the queue of an edge whose link carries 42 viewers, and when they hear of it.
-#include <gtest/gtest-spi.h>
-
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
@@ -16,7 +14,7 @@ struct cdn_queue : ::testing::Test {
     simulated_connection line;
   };
 
-  cdn_queue() {
+  explicit cdn_queue(std::uint32_t machines = 1) : net({.machines = machines, .cdn = {.url = "http://cdn"}}) {
     net.set_costs({.link_mbit_s = 20, .stated_mbit_s = 20});
     net.set_segment_bytes(100'000);
     machine.feed.blobs = [this](std::string_view hash) {
@@ -35,12 +33,12 @@ struct cdn_queue : ::testing::Test {
   }
 
   /// Each asks for a picture and then its sound, as the player module does.
-  void add(int count, const std::string& query) {
+  void add(int count, const std::string& query, std::optional<segment_number> from = std::nullopt) {
     for (; count > 0; --count) {
       app& one = apps.emplace_back();
       one.session = {.session = {.random = apps.size()}, .match = 1};
       one.query = query;
-      one.next = match.next();
+      one.next = from.value_or(match.next());
       one.line.on_response = [this, &one] { take_answer(one); };
       ask(one);
       net.world.run_for(200);
@@ -62,7 +60,7 @@ struct cdn_queue : ::testing::Test {
     machine.host.after(got.last_byte_ms - machine.host.now_ms(), [this, &one] { ask(one); });
   }
 
-  simulated_network net{{.machines = 1, .cdn = {.url = "http://cdn"}}};
+  simulated_network net;
   simulated_edge& machine = net.edges[0];
   feed::match& match = machine.feed.match(1);
   shared_bytes sound = share(std::string(5000, 'x'));
@@ -79,7 +77,7 @@ TEST_F(cdn_queue, requests_for_sound_send_nobody_there_from_a_link_that_fits) {
   }
 }
 
-TEST_F(cdn_queue, known_issue_places_reserved_for_viewers_who_have_not_come_send_others_there) {
+TEST_F(cdn_queue, places_reserved_for_viewers_who_have_not_come_send_nobody_there) {
   add(20, "wait=4000&cdn=1");
   net.run_s(4);
   const auto from_cdn = [this] { return std::ranges::count_if(apps, &app::from_cdn); };
@@ -88,7 +86,54 @@ TEST_F(cdn_queue, known_issue_places_reserved_for_viewers_who_have_not_come_send
     machine.core.context().viewers.take({.session = {.random = moved}, .match = 1}, false);
   }
   net.run_s(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(from_cdn(), 0), "");
+  EXPECT_EQ(from_cdn(), 0);
+}
+
+/// Joins may fill half of its link.
+struct cdn_queue_of_two : cdn_queue {
+  cdn_queue_of_two() : cdn_queue(2) {}
+};
+
+TEST_F(cdn_queue_of_two, nor_do_the_apps_of_a_drained_edge_when_they_come) {
+  add(20, "wait=4000&cdn=1");
+  net.run_s(4);
+  for (std::uint64_t moved = 21; moved <= 50; ++moved) {
+    machine.core.context().viewers.take({.session = {.random = moved}, .match = 1}, false);
+  }
+  add(30, "wait=4000&cdn=1");
+  net.run_s(10);
+  for (const app& one : apps | std::views::take(20)) {
+    EXPECT_GE(one.next + 1, match.next());
+    EXPECT_EQ(one.from_cdn, 0) << one.session.session.random;
+  }
+  EXPECT_GT(apps.back().from_cdn, 0);
+}
+
+TEST_F(cdn_queue, the_last_to_have_come_go_there_when_the_link_cannot_send_a_backlog_to_all_in_time) {
+  add(36, "wait=8000&cdn=1");
+  net.run_s(6);
+  net.stalled = true;
+  net.run_s(2);
+  net.stalled = false;
+  net.run_s(5);
+  for (const app& one : apps) {
+    const std::uint64_t order = one.session.session.random;
+    EXPECT_GE(one.next + 1, match.next());
+    EXPECT_TRUE(one.from_cdn > 0 ? order > 15 : order < 24) << order;
+  }
+}
+
+TEST_F(cdn_queue, rewinders_send_no_live_viewer_there) {
+  net.run_s(70);
+  match.info.mutable_choices()->set_rewind_s(3600);
+  add(30, "wait=4000&cdn=1");
+  add(40, "wait=4000", 0);
+  net.run_s(10);
+  EXPECT_FALSE(machine.core.load().overfull()) << "one who is moved is a newcomer, and goes to the CDN";
+  for (const app& one : apps | std::views::take(30)) {
+    EXPECT_GE(one.next + 1, match.next());
+    EXPECT_EQ(one.from_cdn, 0) << one.session.session.random;
+  }
 }
 
 /// The link has room for them all, but not in what is left of this period.

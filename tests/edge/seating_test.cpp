@@ -72,21 +72,6 @@ TEST_F(seats, those_whose_places_have_lapsed_come_after_those_who_stayed) {
   EXPECT_GE(played, 9 * 16) << "the link was left idle";
 }
 
-TEST_F(seats, rewinders_send_no_live_viewer_to_the_cdn) {
-  const edge::edge_context& parts = machine.core.context();
-  edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, machine.core.load(),
-                         {{.url = "https://cdn.test"}}, [] { return "secret"; });
-  cdn.set_working(true);
-  match.info.mutable_choices()->set_rewind_s(3600);
-  for (std::uint64_t id = 0; id < 40; ++id) {
-    play(stranger(id), 0, "wait=4000");
-  }
-  EXPECT_EQ(late_in_s(10), 0);
-  EXPECT_FALSE(machine.core.load().overfull()) << "one who is moved is a newcomer, and goes to the CDN";
-  EXPECT_FALSE(
-      cdn.shed(*parts.viewers.find(net.viewers[0].session.session), edge::cdn_use::by_header, match));
-}
-
 /// One whose standby's site is silent too has nothing else to go by.
 TEST_F(seats, a_viewer_at_the_live_edge_is_not_told_to_wait_so_long_that_it_could_not_fail_over) {
   const edge::load_controller& load = machine.core.load();

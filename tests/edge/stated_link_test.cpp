@@ -265,24 +265,6 @@ TEST_F(few_viewers, a_viewer_whose_video_comes_from_elsewhere_reserves_none_of_t
   EXPECT_GT(load.limit(), 1000);
 }
 
-TEST_F(few_viewers, a_cdn_takes_as_many_as_the_link_cannot_send_a_backlog_to_in_time) {
-  machine.costs.stated_mbit_s = 24;  // 263 ms for each segment
-  play(3, 100);
-  edge::cdn_overflow cdn(machine.host, parts.time, parts.viewers, load, {{.url = "https://cdn.test"}},
-                         [] { return "secret"; });
-  cdn.set_working(true);
-  const auto left_here_after_another_segment = [&] {
-    const feed::match& match = machine.feed.match(1);
-    machine.feed.publish(1);
-    return std::ranges::count_if(slots, [&](edge::viewer_slot* each) {
-      return !cdn.carries(*each, edge::cdn_use::by_header, match, {});
-    });
-  };
-  EXPECT_EQ(left_here_after_another_segment(), 4);
-  EXPECT_EQ(left_here_after_another_segment(), 3);
-  EXPECT_EQ(left_here_after_another_segment(), 2);
-}
-
 TEST(stated_link, those_who_wait_for_kick_off_reserve_hd_video_until_the_first_segment_shows_its_rate) {
   simulated_network net{{.sites = 3, .machines = 1}};
   simulated_edge& machine = net.edges[0];

@@ -2,7 +2,6 @@
 
 #include "edge/access.h"
 #include "edge/delivery/availability.h"
-#include "edge/load/backlog.h"
 #include "edge/load/load_controller.h"
 #include "model/tracks.h"
 
@@ -79,6 +78,7 @@ video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::
   }
   // A stock player cannot say that the CDN has failed it.
   const bool failed = use == cdn_use::failed || (use == cdn_use::by_url && !working());
+  state.failed = failed;
   if (use == cdn_use::cannot || (newcomer && use != cdn_use::failed && !working())) {
     move(viewer, video_source::edge);
   } else if (failed) {
@@ -96,8 +96,6 @@ video_source cdn_overflow::choose(viewer_slot& viewer, cdn_use use, const feed::
              returns_left_ > 0) {
     move_if_it_fits(viewer, video_source::edge);
     returns_left_ -= state.source == video_source::edge ? 1 : 0;
-  } else {
-    shed(viewer, use, match);
   }
   return state.source;
 }
@@ -117,16 +115,9 @@ bool cdn_overflow::carries(viewer_slot& viewer, cdn_use use, const feed::match& 
   return use != cdn_use::cannot && viewer.cdn.source == video_source::cdn;
 }
 
-bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms) {
+bool cdn_overflow::shed(viewer_slot& viewer, cdn_use use) {
   if (!working() || use == cdn_use::cannot || use == cdn_use::failed ||
       viewer.cdn.source != video_source::edge) {
-    return false;
-  }
-  // Segments that come together are all due within the time that one has.
-  const std::size_t due =
-      viewers_.live_here() * (1 + backlog_of(match, clock_.now_ms() - (2 * segment_period_ms)));
-  if (static_cast<double>(std::max(queued_ms, load_.time_to_carry_ms(due))) <=
-      tune::max_link_fill() * segment_period_ms) {
     return false;
   }
   move(viewer, video_source::cdn);

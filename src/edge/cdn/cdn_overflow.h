@@ -1,7 +1,7 @@
 // Chooses whose video comes from the CDN. docs/cdn.md is the same for operators.
 //
 // - A newcomer has video from the edge if that fits, and otherwise from the CDN until it does.
-// - One who has it from the edge keeps it, unless the link could not carry it in time.
+// - One who has it from the edge keeps it, unless the link could not carry it in time (seating.h).
 // - If the CDN fails, its viewers come back only as far as they fit, so nobody else is hurt.
 // - No playlist names the CDN, since a listed URL can neither change nor expire. A stock player asks the edge
 //   for each segment, and is redirected.
@@ -25,9 +25,8 @@ class cdn_overflow {
   [[nodiscard]] cdn_use use_by(const edge_context& edge, const session_request& request) const;
   /// Decides whether the answer to a request for that segment points to the CDN.
   bool carries(viewer_slot& viewer, cdn_use use, const feed::match& match, track_segment wanted);
-  /// Sends the viewer to the CDN, and says so, if the link cannot carry what its viewers are due in time, or
-  /// if a queue that will last until `queued_ms` after its segment came is too long.
-  bool shed(viewer_slot& viewer, cdn_use use, const feed::match& match, millis queued_ms = 0);
+  /// Sends a viewer whose video does not fit here to the CDN. False if it cannot go.
+  bool shed(viewer_slot& viewer, cdn_use use);
 
   /// Such a viewer is to be at the CDN whether or not the link has room.
   [[nodiscard]] bool prefers_cdn(cdn_use use, const feed::match& match) const;

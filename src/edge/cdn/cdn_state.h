@@ -47,6 +47,7 @@ struct cdn_state {
 
   video_source source = video_source::edge;
   bool decided = false;
+  bool failed = false;        // by its last request for video
   millis stays_until_ms = 0;  // at the CDN
   std::optional<cdn_pointer> video_pointed;
   std::optional<cdn_pointer> sound_pointed;

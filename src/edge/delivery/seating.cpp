@@ -1,6 +1,8 @@
 #include "edge/delivery/seating.h"
 
+#include "edge/cdn/cdn_overflow.h"
 #include "edge/delivery/availability.h"
+#include "edge/load/backlog.h"
 #include "edge/routes/join_handler.h"
 #include "manifest/targets.h"
 #include "model/tracks.h"
@@ -11,9 +13,8 @@ namespace {
 /// Viewers come and go between segments too.
 constexpr millis review_after_ms = 100;
 
-/// How many of something that takes `each_ms` fill a period. Any number, if that is not known.
-double in_a_period(double each_ms) {
-  return each_ms > 0 ? segment_period_ms / each_ms : std::numeric_limits<double>::infinity();
+std::size_t recent_backlog(const feed::match& match, millis now_ms) {
+  return backlog_of(match, now_ms - (2 * segment_period_ms));
 }
 
 }  // namespace
@@ -64,10 +65,30 @@ void seating::date(viewer_slot& viewer, const feed::match& match) const {
 
 void seating::ready(const render::source_key& key, std::size_t bytes) {
   const feed::match* match = edge_.feed.find(key.match);
-  if (match != nullptr && !key.boxes_only && !is_rewound(*match, key.sequence) &&
-      sizes_.note(*match, key, bytes, edge_.clock.now_ms())) {
+  if (match == nullptr || key.boxes_only || is_rewound(*match, key.sequence)) {
+    return;
+  }
+  const millis now_ms = edge_.clock.now_ms();
+  if (sizes_.note(*match, key, bytes, now_ms) ||
+      (edge_.cdn.working() && edge_.viewers.by_match().contains(key.match) &&
+       recent_backlog(*match, now_ms) > backlog_)) {
     review();
   }
+}
+
+claim seating::claim_of(const viewer_slot& viewer) const {
+  const bool may_go_to_cdn = viewer.can_use_cdn.value_or(false) && !viewer.cdn.failed && edge_.cdn.working();
+  return {
+      .rank = {viewer.moving_to && viewer.place.movable, viewer.seat.since_ms.value_or(viewer.place.since_ms),
+               viewer.place.since_ms, static_cast<std::uint32_t>(viewer.lease)},
+      .can_use_cdn = viewer.video_elsewhere || may_go_to_cdn,
+      .movable = viewer.place.movable};
+}
+
+level seating::level_of(const viewer_slot& viewer) const {
+  const bool all_fit = has_room_for_all() && !fit_.link_with_cdn.rank;
+  const level its = all_fit ? level::own : fit_.level_of(claim_of(viewer));
+  return its == level::own && viewer.video_elsewhere ? level::cdn : its;
 }
 
 double seating::bytes_for(const viewer_slot& viewer) const {
@@ -78,26 +99,37 @@ double seating::bytes_for(const viewer_slot& viewer) const {
 }
 
 void seating::review() {
-  const double whole_link = in_a_period(load_.link_ms_per_byte());
+  const double ms_per_byte = load_.link_ms_per_byte();
+  const double whole_link = ms_per_byte > 0 ? segment_period_ms / ms_per_byte : unlimited;
   // The send window gives other answers half of it at most.
   const double link_bytes = whole_link - std::min(other_bytes_a_period_, whole_link / 2);
-  const double loop_viewers = in_a_period(load_.loop_ms_per_viewer());
-  const std::pair before(std::exchange(link_ends_at_, {}), std::exchange(loop_ends_at_, {}));
+  backlog_ = 0;
+  for (const auto& [id, viewers] : edge_.viewers.by_match()) {
+    const feed::match* match = edge_.cdn.working() ? edge_.feed.find(id) : nullptr;
+    backlog_ = std::max(backlog_, match != nullptr ? recent_backlog(*match, edge_.clock.now_ms()) : 0);
+  }
+  // Segments that come together are all due within the time that one has.
+  const double bytes_before_cdn = link_bytes * tune::max_link_fill() / static_cast<double>(1 + backlog_);
+  const fit before = std::exchange(fit_, {});
   const double viewers = edge_.viewers.count();
   unseated_.Set(0);
   link_has_slack_ = true;
+  on_link_ = SIZE_MAX;
   // Each has a picture, and may have sound.
-  if (viewers > loop_viewers || 2 * sizes_.largest() * viewers > link_bytes) {
-    seat_in_order(link_bytes, loop_viewers);
+  if (viewers * load_.loop_ms_per_viewer() > segment_period_ms ||
+      2 * sizes_.largest() * viewers > bytes_before_cdn) {
+    seat_in_order(link_bytes, bytes_before_cdn);
   }
-  if (before != std::pair(link_ends_at_, loop_ends_at_)) {
+  if (before.link.rank != fit_.link.rank || before.loop.rank != fit_.loop.rank ||
+      before.link_with_cdn.rank != fit_.link_with_cdn.rank) {
     on_change_();
   }
 }
 
-void seating::seat_in_order(double link_bytes, double loop_viewers) {
+void seating::seat_in_order(double link_bytes, double bytes_before_cdn) {
   const millis now_ms = edge_.clock.now_ms();
-  std::vector<std::pair<rank, double>> live;
+  const double loop_ms = load_.loop_ms_per_viewer();
+  std::vector<claim> live;
   double bytes = 0;
   for (viewer_slot& each : edge_.viewers.slots()) {
     if (each.taken && each.seat.since_ms && !each.rewound &&
@@ -107,25 +139,23 @@ void seating::seat_in_order(double link_bytes, double loop_viewers) {
               each.place.displaced ? edge_.feed.find(each.place.session.match) : nullptr) {
         date(each, *match);
       }
-      bytes += live.emplace_back(rank_of(each), bytes_for(each)).second;
+      live.emplace_back(claim_of(each)).each = {.link_bytes = bytes_for(each), .loop_ms = loop_ms};
+      bytes += live.back().each.link_bytes;
     }
   }
+  on_link_ = std::ranges::count_if(live, [](const claim& each) { return each.each.link_bytes > 0; });
   link_has_slack_ = bytes * segment_period_ms <= link_bytes * (segment_period_ms - on_time_ms);
-  if (bytes <= link_bytes && static_cast<double>(live.size()) <= loop_viewers) {
+  if (bytes <= (edge_.cdn.working() ? bytes_before_cdn : link_bytes) &&
+      static_cast<double>(live.size()) * loop_ms <= segment_period_ms) {
     return;
   }
-  std::ranges::sort(live);
-  for (const auto& [viewer, its_bytes] : live) {
-    link_bytes -= its_bytes;
-    --loop_viewers;
-    if (link_bytes < 0 && !link_ends_at_) {
-      link_ends_at_ = viewer;
-    }
-    if (loop_viewers < 0 && !loop_ends_at_) {
-      loop_ends_at_ = viewer;
-    }
-    unseated_.Increment(loop_ends_at_ || (link_ends_at_ && its_bytes > 0) ? 1 : 0);
-  }
+  std::ranges::sort(live, {}, &claim::rank);
+  amounts budget = no_budget;
+  budget.link_bytes = link_bytes;
+  budget.loop_ms = segment_period_ms;
+  fit_ = who_fits(live, budget, bytes_before_cdn);
+  unseated_.Set(static_cast<double>(
+      std::ranges::count_if(live, [this](const claim& each) { return fit_.level_of(each) >= level::move; })));
 }
 
 }  // namespace touchline::edge

@@ -1,14 +1,16 @@
-// Whom this edge keeps on time if it cannot keep everyone. Admission is a forecast, so it can be wrong. Seats
-// go by the real sizes of responses, to those who have watched longest, until they fill a period of the link
-// or of the event loop. Everyone else gets what is spare, and nobody's session ends.
+// Whom this loop keeps on time if it cannot keep everyone. Admission is a forecast, so it can be wrong. This
+// lists the live viewers for who_fits(), with the real sizes of their responses, against a whole period of
+// the loop and of its part of the link. Those who fit have seats, and nobody's session ends.
 //
 // - A viewer has watched since its join if a place was kept for it, or if its edge was lost. One who comes
 //   back after its place has lapsed, or who leaves a working edge, has watched since it came.
-// - One who has gone back, or has stopped asking, needs no seat. One who is being moved is seated last.
+// - One who has gone back, has stopped asking or has yet to ask needs no seat. One who is being moved is
+// seated last.
 #pragma once
 
 #include "edge/delivery/response_sizes.h"
 #include "edge/edge_context.h"
+#include "edge/load/fit.h"
 #include "edge/load/load_controller.h"
 
 namespace touchline::edge {
@@ -23,38 +25,36 @@ class seating {
   /// A response of that size is ready.
   void ready(const render::source_key& key, std::size_t bytes);
 
-  [[nodiscard]] bool has_room_for_all() const { return !link_ends_at_ && !loop_ends_at_; }
+  [[nodiscard]] bool has_room_for_all() const { return !fit_.link.rank && !fit_.loop.rank; }
   /// By their real sizes, everyone's segments leave the link idle for `on_time_ms` of a period.
   [[nodiscard]] bool link_has_slack() const { return link_has_slack_; }
-  [[nodiscard]] bool link_carries(const viewer_slot& viewer) const {
-    return !link_ends_at_ || rank_of(viewer) < *link_ends_at_;
+  /// The live viewers whose video comes from here. While the link is far from full, reservations count too.
+  [[nodiscard]] std::size_t on_link() const {
+    return std::min<std::size_t>(on_link_, edge_.viewers.live_here());
   }
+  [[nodiscard]] level level_of(const viewer_slot& viewer) const;
+  /// One whose level is the CDN has a seat once it has been sent there.
   [[nodiscard]] bool has_seat(const viewer_slot& viewer) const {
-    return (!loop_ends_at_ || rank_of(viewer) < *loop_ends_at_) &&
-           (link_carries(viewer) || viewer.video_elsewhere);
+    const level its = level_of(viewer);
+    return its == level::own || (its == level::cdn && viewer.video_elsewhere);
   }
 
  private:
-  /// The lowest is seated first.
-  using rank = std::tuple<bool, millis, millis, sessions::lease_id>;
-
-  static rank rank_of(const viewer_slot& viewer) {
-    return {viewer.moving_to && viewer.place.movable, viewer.seat.since_ms.value_or(viewer.place.since_ms),
-            viewer.place.since_ms, viewer.lease};
-  }
+  /// It leaves out what the viewer needs.
+  [[nodiscard]] claim claim_of(const viewer_slot& viewer) const;
   void date(viewer_slot& viewer, const feed::match& match) const;
   [[nodiscard]] double bytes_for(const viewer_slot& viewer) const;
   void review();
-  void seat_in_order(double link_bytes, double loop_viewers);
+  void seat_in_order(double link_bytes, double bytes_before_cdn);
 
   const edge_context& edge_;
   const congestion::send_window& window_;
   const load_controller& load_;
   std::function<void()> on_change_;
   response_sizes sizes_;
-  // The first for whom each has no room.
-  std::optional<rank> link_ends_at_;
-  std::optional<rank> loop_ends_at_;
+  fit fit_;
+  std::size_t on_link_ = SIZE_MAX;
+  std::size_t backlog_ = 0;  // the most segments of any match that have just come with another
   bool link_has_slack_ = true;
   // Of playlists, the CDN's fetches and all else that is no viewer's segment.
   std::uint64_t other_bytes_ = 0;  // since the start

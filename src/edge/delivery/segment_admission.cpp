@@ -124,7 +124,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
                        edge_.viewers.count() < 2 * edge_.placement.limit());
     elsewhere = edge_.placement.redirect_unplaced(request.session, {avoids, is_stock, previous}, stays,
                                                   absl::HashOf(request.track, number, query.part));
-  } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
+  } else if (seats_.level_of(*viewer) == level::move && !viewer->moving_to && !redirected &&
+             load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (viewer->moving_to &&
              (!viewer->place.movable || !move_can_wait(*viewer, request.match, number))) {

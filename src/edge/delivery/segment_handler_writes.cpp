@@ -167,14 +167,14 @@ bool segment_handler::shed(const delivery_queue::item& next) {
     return false;
   }
   const std::size_t waiting =
-      std::min<std::size_t>(held_.size() - early_.count() - beside_burst_, edge_.viewers.live_here());
+      std::min<std::size_t>(held_.size() - early_.count() - beside_burst_, seats_.on_link());
   // One who asked late may have its own line to blame, unless it had asked in time and was told to ask again.
   const millis queued_ms =
       request.early || request.viewer->told_to_retry
           ? request.age_ms(edge_.clock.now_ms()) + load_.queue_ms() + load_.time_for_segments_ms(waiting)
           : 0;
-  if (!edge_.cdn.shed(*request.viewer, request.cdn, *request.match,
-                      seats_.link_carries(*request.viewer) ? queued_ms : promised_ms)) {
+  const bool in_time = static_cast<double>(queued_ms) <= tune::max_link_fill() * segment_period_ms;
+  if ((in_time && seats_.has_seat(*request.viewer)) || !edge_.cdn.shed(*request.viewer, request.cdn)) {
     return false;
   }
   request.by_cdn = true;

@@ -61,7 +61,6 @@ struct fit {
     std::optional<seniority> rank;  // of the first claim that it does not cover
 
     [[nodiscard]] bool covers(const seniority& other) const { return !rank || other < *rank; }
-    bool operator==(const end&) const = default;
   };
 
   end loop;
@@ -72,7 +71,6 @@ struct fit {
 
   /// Also for a viewer who has come since the list was made.
   [[nodiscard]] level level_of(const claim& viewer) const;
-  bool operator==(const fit&) const = default;
 };
 
 /// The claims are in order of rank. Late video is worse than video from the CDN, so those who can use it get

@@ -43,8 +43,8 @@ double places(std::uint32_t seen) {
   return seen == no_limit ? unlimited : seen;
 }
 
-/// What displaced viewers may fill, of something that others fill to `fill` of its `whole`. With none of the slack, the last
-/// of them would find no edge that has a place.
+/// What displaced viewers may fill, of something that others fill to `fill` of its `whole`. With none of the
+/// slack, the last of them would find no edge that has a place.
 double with_half_the_slack(double fill, double whole) {
   return std::max((whole + fill) / 2, fill);
 }
@@ -95,7 +95,7 @@ void audience::add_reservations(std::uint32_t count) {
 supply supply::part(double of_it) const {
   supply less = *this;
   less.link_mbit_s *= of_it;
-  less.compositing_threads *= of_it;
+  less.compositing_share *= of_it;
   return less;
 }
 
@@ -113,7 +113,7 @@ limits limits_for(const audience& has, const supply& given) {
                .arrival_ms = once_ms * given.share,
                .reconnecting_ms = once_ms,
                // It keeps no room for lost sites, whose viewers can have plain video.
-               .compositing_ms = given.compositing_threads * segment_period_ms * tune::max_loop_fill()});
+               .compositing_ms = given.compositing_share * segment_period_ms * tune::max_loop_fill()});
   const auto whole_edge = [&](double loop_fill) {
     amounts budget = no_budget;
     budget.link_bytes = link_bytes * with_half_the_slack(tune::max_link_fill(), payload_share);

@@ -55,8 +55,8 @@ struct supply {
   /// Of the processor and of the link, that joins may fill (placement/failover_reserve.h).
   double share = 1;
   double link_share = 1;
-  double compositing_threads = 1;
-  double compositing_ms = 0;  // that one more viewer adds to a period
+  double compositing_share = 1;  // of the threads that composite
+  double compositing_ms = 0;     // that one more viewer adds to a period of each
 
   [[nodiscard]] supply part(double of_it) const;
 };

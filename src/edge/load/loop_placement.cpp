@@ -64,7 +64,8 @@ void loop_placement::adopt(std::shared_ptr<const machine_outlook> outlook) {
 }
 
 void loop_placement::take_orders(const loop_orders& told) {
-  parts_.load.set_others_viewers(told.others_viewers);
+  others_viewers_ = told.others_viewers;
+  parts_.load.set_others_viewers(others_viewers_);
   if (told.outlook) {
     adopt(told.outlook);
   }
@@ -172,10 +173,11 @@ std::vector<node_id> loop_placement::route(const session_claims& session, node_i
 std::optional<node_id> loop_placement::redirect_unplaced(const session_claims& session,
                                                          placement::site_left left, bool redirected,
                                                          std::uint64_t resource) {
-  const bool overfull =
-      !redirected && !outlook_->panicking &&
-      (judged_slow() ||
-       parts_.viewers.count() >= placement::most_carried(parts_.load.limits().firm_with_slack, capacity()));
+  // The loop's time is its own, and the files are the whole machine's.
+  const std::uint32_t viewers = parts_.viewers.count();
+  const bool overfull = !redirected && !outlook_->panicking &&
+                        (judged_slow() || viewers >= parts_.load.limits().firm_with_slack ||
+                         viewers + others_viewers_ >= placement::most_carried(no_limit, outlook_->capacity));
   const auto to = redirects_.for_unplaced(session.session, left, overfull, resource);
   if (!to) {
     to_report().arrivals.push_back({session.session, left.machine});

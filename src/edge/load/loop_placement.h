@@ -77,7 +77,7 @@ class loop_placement final : public placement::placement_service, placement::loa
   void expect_one(node_id peer) override;
 
   [[nodiscard]] std::uint32_t part_of(std::uint32_t viewers) const {
-    return whole_viewers(viewers * parts_.load.part());
+    return whole_viewers(std::ceil(viewers * parts_.load.part()));
   }
   void adopt(std::shared_ptr<const machine_outlook> outlook);
   void answer_first(std::deque<loop_orders::join_answer>& waiting);
@@ -98,6 +98,7 @@ class loop_placement final : public placement::placement_service, placement::loa
   placement::failover_policy failover_;
   placement::redirector redirects_{parts_.view, failover_, *this};
   loop_report unsent_;
+  std::uint32_t others_viewers_ = 0;
   std::uint64_t obeyed_ = 0;
   absl::flat_hash_map<std::uint64_t, std::function<void(std::optional<placement::placed>)>> joining_;
   std::uint64_t joins_ = 0;

@@ -10,7 +10,6 @@ machine_load::machine_load(parts from)
     : parts_(std::move(from)),
       loops_(parts_.loops),
       reserve_(parts_.view),
-      terms_{.given = {.compositing_threads = static_cast<double>(parts_.compositing_threads)}},
       sender_(parts_.clock),
       placement_(parts_.clock, parts_.peers, parts_.view, parts_.gossip, parts_.health, *this,
                  parts_.placement),

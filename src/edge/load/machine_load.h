@@ -32,7 +32,6 @@ class machine_load final : placement::viewer_host {
     const feed::outage_monitor& outage;
     placement::options placement;
     std::uint32_t loops = 1;
-    std::uint32_t compositing_threads = 1;
     std::function<bool()> takes_viewers;
     const render::painter_check* painter = nullptr;
     const render::render_cache* renderer = nullptr;
