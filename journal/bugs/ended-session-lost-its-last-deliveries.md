@@ -27,4 +27,6 @@ A replica that is cut off with the edge, and so misses the end, takes the delive
 
 By reading, deliveries that first reach the replicas after a match's receipts have closed are refused with no mark. That needs an edge that was cut off for an hour.
 
-**Tests.** `deliveries_of_an_ended_session.*`. Two of them fail without the fix, and two are expected failures for the cases above.
+**Later,** deliveries came to be [stored within a second](../billing-by-deliveries.md), and the mark was dropped: one past the end is refused as a receipt is. Marks that were stored still stand.
+
+**Tests.** `deliveries_of_an_ended_session.*`. One is an expected failure, for the replica that misses the end.

@@ -51,12 +51,12 @@ void serve_totals(sessions::accounts& accounts, const model::match_info& match,
   if (!shown || !with_deliveries || !model::counts_deliveries(match.choices())) {
     answer(reply, shown);
   } else if (counted.bill.number != 0) {
-    (*shown)["delivered"] = deliveries_json(match, counted.delivered);
+    shown->update(deliveries_json(match, counted.delivered));
     answer(reply, shown);
   } else {
-    accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& delivered) {
+    accounts.deliveries_of(match.id(), {}, [reply, match, totals = *shown](const auto& delivered) {
       util::json both = totals;
-      both["delivered"] = delivered ? deliveries_json(match, *delivered) : util::json();
+      both.update(deliveries_json(match, delivered));
       answer(reply, std::move(both));
     });
   }
@@ -66,19 +66,30 @@ void serve_totals(sessions::accounts& accounts, const model::match_info& match,
 void read_details(sessions::accounts& accounts, const model::match_info& match, const impression_query& query,
                   const sessions::totals& counted,
                   const std::function<void(std::optional<util::json>)>& done) {
+  sessions::bill_id bill = counted.bill;
+  bill.with_deliveries = match.choices().bills_deliveries();
   if (query.wants == subject::one_session) {
-    accounts.runs_of(match.id(), counted.bill, query.session, [match, done](const auto& runs) {
+    accounts.runs_of(match.id(), bill, query.session, [match, done](const auto& runs) {
       done(runs ? runs_json(match, *runs) : std::nullopt);
     });
   } else if (query.wants == subject::all_sessions) {
-    accounts.export_page(match.id(), counted.bill, query.cursor, [match, counted, done](const auto& page) {
+    accounts.export_page(match.id(), bill, query.cursor, [match, counted, done](const auto& page) {
       done(page ? export_json(match, counted, *page) : std::nullopt);
     });
   } else if (query.wants == subject::audience) {
     read_audience(accounts, match, query, counted, done);
   } else {
-    accounts.stretches_of(match.id(), counted.bill, [match, counted, done](const auto& table) {
-      done(table ? survey_json(match, counted, *table) : std::nullopt);
+    accounts.stretches_of(match.id(), bill, [=, &accounts](const auto& table) {
+      const std::optional<util::json> shown = table ? survey_json(match, counted, *table) : std::nullopt;
+      if (!shown || !bill.with_deliveries) {
+        done(shown);
+        return;
+      }
+      accounts.deliveries_of(match.id(), bill, [=](const auto& delivered) {
+        util::json all = *shown;
+        all.update(deliveries_json(match, delivered, true));
+        done(delivered ? std::optional(all) : std::nullopt);
+      });
     });
   }
 }

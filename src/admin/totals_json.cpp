@@ -37,8 +37,12 @@ bool can_name(const model::catalogue& choices, const std::vector<std::uint64_t>&
 
 /// Which match it is for, as of when, and whether it is final.
 util::json heading_json(const model::match_info& match, const sessions::totals& counted) {
-  return {
+  util::json heading{
       {"match", match.name()}, {"complete_as_of", counted.complete_as_of_ms}, {"final", counted.is_final}};
+  if (match.choices().bills_deliveries()) {
+    heading["billing"] = "delivered";
+  }
+  return heading;
 }
 
 bool same_counts(std::vector<std::uint64_t> a, std::vector<std::uint64_t> b) {
@@ -125,6 +129,16 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
     if (!entry) {
       return std::nullopt;
     }
+    for (const auto& [basis, runs] :
+         {std::pair("delivered", &each.delivered), {"redirected", &each.redirected}}) {
+      const std::optional<util::json> unacknowledged = runs_json(match, *runs);
+      if (!unacknowledged) {
+        return std::nullopt;
+      }
+      if (!runs->empty()) {
+        (*entry)[basis] = *unacknowledged;
+      }
+    }
     (*entry)["session"] = session_text(each.session);
     listed.push_back(std::move(*entry));
   }
@@ -137,15 +151,31 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
   return shown;
 }
 
-util::json deliveries_json(const model::match_info& match, const sessions::delivery_totals& delivered) {
-  if (!can_name(match.choices(), delivered.by_sponsor)) {
-    return nullptr;
+util::json deliveries_json(const model::match_info& match,
+                           const std::optional<sessions::delivery_totals>& counted, bool by_stretch) {
+  const auto figure = [&](const std::vector<std::uint64_t>& by_sponsor,
+                          const sessions::stretch_table& table) {
+    const std::optional<util::json> stretches = by_stretch ? stretches_json(match, table) : util::json();
+    if (!can_name(match.choices(), by_sponsor) || !stretches) {
+      return util::json();
+    }
+    util::json shown = counts_json(match, by_sponsor);
+    if (by_stretch) {
+      shown["stretches"] = *stretches;
+    }
+    if (counted->incomplete) {
+      shown["incomplete"] = true;
+    }
+    if (counted->missing_viewer_s > 0) {
+      shown["missing_viewer_s"] = counted->missing_viewer_s;
+    }
+    return shown;
+  };
+  util::json both{{"delivered", counted ? figure(counted->by_sponsor, counted->stretches) : util::json()}};
+  if (counted && !counted->redirected.empty()) {
+    both["redirected"] = figure(counted->redirected, counted->redirected_stretches);
   }
-  util::json shown = counts_json(match, delivered.by_sponsor);
-  if (delivered.incomplete) {
-    shown["incomplete"] = true;
-  }
-  return shown;
+  return both;
 }
 
 }  // namespace touchline::admin

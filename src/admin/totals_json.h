@@ -25,6 +25,7 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
                                       const sessions::session_page& page);
 
 /// Null if they name a sponsor that this node has not heard of.
-util::json deliveries_json(const model::match_info& match, const sessions::delivery_totals& delivered);
+util::json deliveries_json(const model::match_info& match,
+                           const std::optional<sessions::delivery_totals>& counted, bool by_stretch = false);
 
 }  // namespace touchline::admin

@@ -87,6 +87,24 @@ table with_ad_columns(table made, bool has_ads) {
   return made;
 }
 
+/// They have the shape of the answer itself. Null if it has none.
+json figures_on(const char* basis, const json& answer) {
+  if (!answer.contains("sessions")) {
+    if (answer.contains(basis) && answer.at(basis).is_null()) {
+      throw std::runtime_error(
+          "This match bills deliveries, which cannot be read just now. Try again in a few seconds.");
+    }
+    return answer.value(basis, json());
+  }
+  json sessions = json::array();
+  for (const json& each : answer.at("sessions")) {
+    if (each.contains(basis)) {
+      sessions.emplace_back(each.at(basis))["session"] = each.at("session");
+    }
+  }
+  return {{"sessions", std::move(sessions)}};
+}
+
 }  // namespace
 
 std::string table::to_text() const {
@@ -189,12 +207,32 @@ table session_table(const json& page, bool has_ads) {
   return with_ad_columns(std::move(made), has_ads);
 }
 
+table on_each_basis(const json& answer, const std::function<table(const json&)>& rows_of) {
+  table made = rows_of(answer);
+  if (answer.value("billing", "") != "delivered") {
+    return made;
+  }
+  made.heading.emplace_back("basis");
+  for (std::vector<json>& row : made.rows) {
+    row.emplace_back("acknowledged");
+  }
+  for (const char* basis : {"delivered", "redirected"}) {
+    const json figures = figures_on(basis, answer);
+    for (std::vector<json>& row : figures.is_null() ? table{}.rows : rows_of(figures).rows) {
+      row.emplace_back(basis);
+      made.rows.push_back(std::move(row));
+    }
+  }
+  return made;
+}
+
 table with_bill_columns(table rows, const json& totals) {
   const std::time_t as_of_s = totals.at("complete_as_of").get<millis>() / 1000;
   const std::vector<json> added{totals.at("match"),
                                 as_of_s == 0 ? "" : fmt::format("{:%FT%TZ}", fmt::gmtime(as_of_s)),
                                 totals.at("final").dump()};
-  const auto place = std::ranges::find(rows.heading, "ad") - rows.heading.begin();
+  const auto is_late_column = [](const std::string& name) { return name == "ad" || name == "basis"; };
+  const auto place = std::ranges::find_if(rows.heading, is_late_column) - rows.heading.begin();
   rows.heading.insert(rows.heading.begin() + place, {"match", "complete_as_of", "final"});
   for (std::vector<json>& row : rows.rows) {
     row.insert(row.begin() + place, added.begin(), added.end());

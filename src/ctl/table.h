@@ -1,6 +1,7 @@
 // Rows of figures for people and for spreadsheets. Text from outside stays text in both.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,9 @@ table sponsor_table(const util::json& totals);
 table stretch_table(const util::json& totals);
 /// A row a run, for one page of the export. All of an export's pages must have the same columns.
 table session_table(const util::json& page, bool has_ads);
+/// The rows of one of those. If the match bills deliveries, theirs follow, and a last column gives each
+/// basis.
+table on_each_basis(const util::json& answer, const std::function<table(const util::json&)>& rows_of);
 /// Adds to each row the match that it is for, the time to which it is complete, and whether it is final.
 table with_bill_columns(table rows, const util::json& totals);
 

@@ -30,29 +30,27 @@ void warn_if_partial(const util::json& answer) {
   }
 }
 
-void print_deliveries(const util::json& delivered) {
+void print_deliveries(const char* basis, const util::json& delivered) {
   if (delivered.is_null()) {
-    fmt::print("\nThe segments that were delivered without a receipt cannot be read just now.\n");
+    fmt::print("\nThe segments that were {} without a receipt cannot be read just now.\n", basis);
     return;
   }
   ctl::table rows = ctl::sponsor_table(delivered);
-  rows.heading.at(1) = "delivered";
-  fmt::print("\n{}\n{} delivered without a receipt, and not in the totals above.\n", rows.to_text(),
-             delivered.at("total").dump());
-  if (delivered.value("incomplete", false)) {
-    fmt::print(
-        "That may be too low: an edge has yet to store its last deliveries, or stopped before it had, or a "
-        "session was ended first.\n");
-  }
+  rows.heading.at(1) = basis;
+  fmt::print("\n{}\n{} {} without a receipt, and not in the totals above.\n", rows.to_text(),
+             delivered.at("total").dump(), basis);
 }
 
 void print_totals(const ctl::cluster_file& cluster, const impressions_options& options) {
   const util::json totals = ctl::request_cluster(cluster, "GET", target_for(options));
   warn_if_partial(totals);
-  const ctl::table rows = options.by == "stretch" ? ctl::stretch_table(totals) : ctl::sponsor_table(totals);
   if (options.format == "json") {
     fmt::print("{}\n", totals.dump(2));
-  } else if (options.format == "csv") {
+    return;
+  }
+  const ctl::table rows =
+      ctl::on_each_basis(totals, options.by == "stretch" ? ctl::stretch_table : ctl::sponsor_table);
+  if (options.format == "csv") {
     fmt::print("{}", rows.to_csv());
   } else if (options.format == "bill") {
     fmt::print("{}", ctl::with_bill_columns(rows, totals).to_csv());
@@ -60,11 +58,24 @@ void print_totals(const ctl::cluster_file& cluster, const impressions_options& o
     const std::time_t as_of_s = totals.at("complete_as_of").get<millis>() / 1000;
     const std::string date =
         as_of_s == 0 ? "" : fmt::format(", complete as of {:%F %T} UTC", fmt::gmtime(as_of_s));
-    fmt::print("{}\n{} in all{}\nThe totals of match {} are {}.\n", rows.to_text(), totals.at("total").dump(),
-               date, totals.at("match").dump(), totals.at("final").get<bool>() ? "final" : "not final yet");
-    if (totals.contains("delivered")) {
-      print_deliveries(totals.at("delivered"));
+    fmt::print("{}\n{} {}{}\nThe totals of match {} are {}.\n", rows.to_text(), totals.at("total").dump(),
+               totals.contains("billing") ? "acknowledged" : "in all", date, totals.at("match").dump(),
+               totals.at("final").get<bool>() ? "final" : "not final yet");
+    for (const char* basis : {"delivered", "redirected"}) {
+      if (totals.contains(basis) && !totals.contains("billing")) {
+        print_deliveries(basis, totals.at(basis));
+      }
     }
+  }
+  if (const util::json delivered = totals.value("delivered", util::json());
+      delivered.contains("incomplete") && (options.format == "table" || totals.contains("billing"))) {
+    fmt::print(
+        options.format == "table" ? stdout : stderr,
+        "The deliveries may be too low: an edge has yet to store its last ones, or stopped before it "
+        "had.{}\n",
+        delivered.contains("missing_viewer_s")
+            ? fmt::format(" They are from at most {} s of watching.", delivered.at("missing_viewer_s").dump())
+            : "");
   }
 }
 
@@ -82,7 +93,12 @@ void print_sessions(const ctl::cluster_file& cluster, const impressions_options&
         fmt::print("{}\n", session.dump());
       }
     } else {
-      const std::string csv = ctl::with_bill_columns(ctl::session_table(page, has_ads), page).to_csv();
+      const std::string csv =
+          ctl::with_bill_columns(
+              ctl::on_each_basis(
+                  page, [has_ads](const util::json& each) { return ctl::session_table(each, has_ads); }),
+              page)
+              .to_csv();
       fmt::print("{}", first_page ? csv : csv.substr(csv.find('\n') + 1));
     }
     first_page = false;

@@ -76,7 +76,7 @@ class node {
                     {.check_wrapping_keys = [this] { return status_.check_wrapping_keys(); },
                      .content_keys = &content_keys_,
                      .ad_encoder = onto(ad_encoder_),
-                     .delivery = [this](match_id match) { return delivery_of(match); },
+                     .delivery = [this](const model::match_info& match) { return delivery_of(match); },
                      .busy_share = [cores = core_usage()]() mutable { return cores.busy_share(); }}),
         archive_(context.loop, context.peers, publishing_,
                  {context.settings.data_dir,
@@ -88,7 +88,8 @@ class node {
         witness_(context, etcd_, shipper_, *ledger_),
         lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
         finalizer_(context.loop, context.time, publishing_.feed(), publishing_.requests(), *ledger_),
-        goals_(context.loop, publishing_.feed(), publishing_.requests(), ledger_->impressions()),
+        billable_(context.loop, ledger_->impressions()),
+        goals_(context.loop, publishing_.feed(), publishing_.requests(), billable_),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.time, context.view, shipper_, status_facts(context)),
@@ -133,9 +134,9 @@ class node {
     }
   }
 
-  [[nodiscard]] packages::delivery_so_far delivery_of(match_id match) const {
-    sessions::totals counted = ledger_->impressions().totals_of(match).value_or(sessions::totals{});
-    return {std::move(counted.by_sponsor), counted.complete_as_of_ms, status_.audiences_of(match)};
+  [[nodiscard]] packages::delivery_so_far delivery_of(const model::match_info& match) {
+    sessions::totals counted = billable_.of(match).value_or(sessions::totals{});
+    return {std::move(counted.by_sponsor), counted.complete_as_of_ms, status_.audiences_of(match.id())};
   }
 
   [[nodiscard]] std::string problem() const {
@@ -286,6 +287,7 @@ class node {
   origin_witness witness_;
   lost_matches lost_;
   totals_finalizer finalizer_;
+  sessions::billable_totals billable_;
   replay_goals goals_;
   totals_floor floor_;
   placement::load_aggregator loads_;

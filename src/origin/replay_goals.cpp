@@ -33,7 +33,7 @@ class goals_note final : public operation {
 }  // namespace
 
 replay_goals::replay_goals(util::scheduler& clock, const metadata_cache& matches, publish_queue& requests,
-                           const sessions::accounts& impressions)
+                           sessions::billable_totals& impressions)
     : matches_(matches), requests_(requests), impressions_(impressions), timer_(clock) {
   timer_.every(goal_check_ms, [this] { check_matches(); });
 }
@@ -44,7 +44,7 @@ void replay_goals::check_matches() {
     if (storing_ || !model::is_replay(head.info()) || head.has_final_totals() || head.rotations().empty()) {
       continue;
     }
-    const std::optional<sessions::totals> counted = impressions_.totals_of(id);
+    const std::optional<sessions::totals> counted = impressions_.of(head.info());
     if (model::catalogue choices = head.info().choices();
         counted && packages::note_goals_met_in_replay(choices, counted->by_sponsor)) {
       storing_ = true;

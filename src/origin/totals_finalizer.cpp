@@ -61,6 +61,9 @@ class finalization final : public operation {
     stored.mutable_delivered()->Assign(counted_.delivered.by_sponsor.begin(),
                                        counted_.delivered.by_sponsor.end());
     stored.set_delivered_incomplete(counted_.delivered.incomplete);
+    stored.mutable_redirected()->Assign(counted_.delivered.redirected.begin(),
+                                        counted_.delivered.redirected.end());
+    stored.set_missing_viewer_s(counted_.delivered.missing_viewer_s);
     commit(match.id(), replace_head(match, head), {});
   }
 
@@ -68,11 +71,13 @@ class finalization final : public operation {
 };
 
 sessions::totals totals_in(const stored_totals& stored) {
-  return {
-      .by_sponsor = {stored.by_sponsor().begin(), stored.by_sponsor().end()},
-      .is_final = true,
-      .bill = {stored.bill(), stored.bill_shards()},
-      .delivered = {{stored.delivered().begin(), stored.delivered().end()}, stored.delivered_incomplete()}};
+  return {.by_sponsor = {stored.by_sponsor().begin(), stored.by_sponsor().end()},
+          .is_final = true,
+          .bill = {stored.bill(), stored.bill_shards()},
+          .delivered = {{stored.delivered().begin(), stored.delivered().end()},
+                        stored.delivered_incomplete(),
+                        {stored.redirected().begin(), stored.redirected().end()},
+                        stored.missing_viewer_s()}};
 }
 
 }  // namespace
@@ -130,12 +135,14 @@ void totals_finalizer::advance(const video_head& head, const sessions::totals& c
 void totals_finalizer::begin_bill(const model::match_info& match, std::uint32_t number) {
   storing_ = true;
   requests_.submit({std::make_shared<bill_claim>(requests_.context(), match, number)},
-                   [this, id = match.id(), number](const publish_result& result) {
+                   [this, id = match.id(), number,
+                    with_deliveries = match.choices().bills_deliveries()](const publish_result& result) {
                      storing_ = false;
                      if (result.status == 200) {
                        attempt& mine = attempts_[id] = {.number = number, .seen_ms = clock_.now_ms()};
                        mine.writer = sessions_.write_bill(
-                           id, number, [&mine](const sessions::totals& billed) { mine.written = billed; });
+                           id, number, with_deliveries,
+                           [&mine](const sessions::totals& billed) { mine.written = billed; });
                      }
                    });
 }

@@ -87,8 +87,8 @@ class loop_sessions_impl final : public loop_sessions {
     return deliveries_.expect(match, session);
   }
   void note_delivery(match_id match, session_id session, impression delivered,
-                     std::function<void()> on_stored) override {
-    deliveries_.add(match, session, delivered, std::move(on_stored));
+                     std::function<void()> on_stored, delivery_basis basis) override {
+    deliveries_.add(match, session, delivered, basis, std::move(on_stored));
   }
   bool hurry_deliveries() override { return deliveries_.hurry(); }
   [[nodiscard]] bool holds_deliveries() const override { return metrics().pending_deliveries.Value() > 0; }

@@ -78,9 +78,9 @@ class origin_sessions_impl final : public origin_sessions {
     return context_.clock.now_ms() < collecting_until_ms_ ? std::nullopt : highest;
   }
 
-  std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
+  std::shared_ptr<void> write_bill(match_id match, std::uint32_t number, bool with_deliveries,
                                    std::function<void(const totals&)> done) override {
-    return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({})},
+    return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({}), with_deliveries},
                                 aggregator_.totals().as_of_ms(match), std::move(done));
   }
 

@@ -34,6 +34,7 @@ class origin_sessions {
 
   /// As in totals/bill_writer.h. No other call for the match, at any origin, may have the same number.
   [[nodiscard]] virtual std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
+                                                         bool with_deliveries,
                                                          std::function<void(const totals&)> done) = 0;
 
   /// The highest that each edge has reported (storage/ledger_stamp.h).

@@ -126,6 +126,11 @@ struct admission_result {
 
 constexpr millis lease_ms = 3000;
 
+enum class delivery_basis : std::uint8_t {
+  delivered,   // its last byte reached the player
+  redirected,  // the player was sent to a CDN for it, and has gone on to the next
+};
+
 /// A session that this machine serves. Small numbers, reused after detach().
 using lease_id = std::uint32_t;
 
@@ -198,10 +203,11 @@ class session_store {
   /// A segment is about to be sent, and may reach the player before this machine hears of that. While the
   /// result lives, which may be longer than this store, the match's deliveries are incomplete.
   [[nodiscard]] virtual std::shared_ptr<void> expect_delivery(match_id match, session_id session) = 0;
-  /// The segment has reached the player whole, with the sponsor in the picture. It is stored some seconds
-  /// later, or after any outage, and only then does `on_stored` run.
+  /// The segment has reached the player, with the sponsor in the picture. It is stored within about a second,
+  /// or after any outage. `on_stored` runs up to 5 s after that.
   virtual void note_delivery(match_id match, session_id session, impression delivered,
-                             std::function<void()> on_stored = nullptr) = 0;
+                             std::function<void()> on_stored = nullptr,
+                             delivery_basis basis = delivery_basis::delivered) = 0;
   /// The session gets no more leases, and no new impression from segment `from` on. It keeps those that it
   /// has. Nothing means that no majority stored the end.
   virtual void end(match_id match, session_id session, segment_number from,
@@ -229,14 +235,23 @@ class session_store {
 
 /// Names the copy of every session's runs from which final totals were added up: see totals/bill_writer.h.
 struct bill_id {
-  std::uint32_t number = 0;  // 0 is no bill, and stands for the runs as they are now
-  std::uint32_t shards = 0;  // that the network had then
+  std::uint32_t number = 0;      // 0 is no bill, and stands for the runs as they are now
+  std::uint32_t shards = 0;      // that the network had then
+  bool with_deliveries = false;  // the match bills them, so they are in the copy and in exports
 };
 
-/// Segments that were delivered and not acknowledged.
+/// Counts by stretch of the match, then by sponsor.
+using stretch_table = std::vector<std::vector<std::uint64_t>>;
+
+/// Segments that were not acknowledged, on each basis.
 struct delivery_totals {
   std::vector<std::uint64_t> by_sponsor;
-  bool incomplete = false;  // an edge has yet to store some, or did not before it stopped or a session ended
+  bool incomplete = false;  // an edge has yet to store some, or did not before it stopped
+  std::vector<std::uint64_t> redirected;
+  std::uint64_t missing_viewer_s = 0;  // the most watching that those edges' unstored deliveries can be from
+  // Only as the replicas have just given them.
+  stretch_table stretches;
+  stretch_table redirected_stretches;
 };
 
 struct totals {
@@ -247,14 +262,14 @@ struct totals {
   delivery_totals delivered;  // with a bill
 };
 
-/// Counts by stretch of the match, then by sponsor.
-using stretch_table = std::vector<std::vector<std::uint64_t>>;
-
 std::vector<std::uint64_t> sum_of(const stretch_table& counted);
 
 struct session_runs {
   session_id session;
   std::vector<impression_run> runs;
+  // Only with_deliveries.
+  std::vector<impression_run> delivered;
+  std::vector<impression_run> redirected;
 };
 
 struct session_page {
@@ -285,7 +300,8 @@ class accounts {
   virtual void stretches_of(match_id match, bill_id bill,
                             std::function<void(std::optional<stretch_table>)> done) = 0;
   /// So does this.
-  virtual void deliveries_of(match_id match, std::function<void(std::optional<delivery_totals>)> done) = 0;
+  virtual void deliveries_of(match_id match, bill_id bill,
+                             std::function<void(std::optional<delivery_totals>)> done) = 0;
   /// Some of the sessions that have impressions. The first cursor is 0, and no session is on two pages.
   virtual void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                            std::function<void(std::optional<session_page>)> done) = 0;

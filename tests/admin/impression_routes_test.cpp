@@ -22,7 +22,8 @@ struct accounts_without_totals : sessions::accounts {
   }
   void stretches_of(match_id, sessions::bill_id,
                     std::function<void(std::optional<sessions::stretch_table>)>) override {}
-  void deliveries_of(match_id, std::function<void(std::optional<sessions::delivery_totals>)>) override {}
+  void deliveries_of(match_id, sessions::bill_id,
+                     std::function<void(std::optional<sessions::delivery_totals>)>) override {}
   void export_page(match_id, sessions::bill_id, std::uint64_t,
                    std::function<void(std::optional<sessions::session_page>)>) override {}
   void audience_of(match_id, sessions::bill_id, const sessions::audience_query&, std::uint64_t,

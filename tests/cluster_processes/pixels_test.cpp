@@ -56,32 +56,60 @@ TEST(pixels, only_video_that_takes_bands_is_sealed_and_edges_serve_the_composite
   }
 }
 
-TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_its_own) {
-  const running_cluster cluster(3, 1);
-  cluster.create_match("final", catalogue);
-  const hls_output base = encode_hls(pixels::moving_picture(25, 8) + " " + pixels::base_arguments(360));
-  const auto put = [&](const std::string& path, std::string_view bytes) {
-    return cluster
-        .ask_origins("PUT", "/v1/matches/final" + path, cluster.file().publisher_token, bytes,
-                     fmt::format("Touchline-Time: {}\r\n", wall_ms()))
-        .status;
-  };
-  ASSERT_EQ(put("/init", base.init), 201);
-  for (int number = 0; number < 4; ++number) {
-    ASSERT_EQ(put(fmt::format("/segments/{}", number), base.segments.at(number)), 201);
+/// One viewer of four segments.
+struct delivered_pixels : ::testing::Test {
+  void start(std::string_view choices) {
+    cluster.create_match("final", choices);
+    const hls_output base = encode_hls(pixels::moving_picture(25, 8) + " " + pixels::base_arguments(360));
+    const auto put = [&](const std::string& path, std::string_view bytes) {
+      return cluster
+          .ask_origins("PUT", "/v1/matches/final" + path, cluster.file().publisher_token, bytes,
+                       fmt::format("Touchline-Time: {}\r\n", wall_ms()))
+          .status;
+    };
+    ASSERT_EQ(put("/init", base.init), 201);
+    for (int number = 0; number < 4; ++number) {
+      ASSERT_EQ(put(fmt::format("/segments/{}", number), base.segments.at(number)), 201);
+    }
+    cluster.join("s0-m0", "final")["urls"].get_to(urls);
   }
-  const std::vector<std::string> urls = cluster.join("s0-m0", "final")["urls"];
-  const auto fetch = [&](std::size_t url, int number) {
+  std::string fetch(std::size_t url, int number) {
     std::string receipt;
     EXPECT_TRUE(eventually([&] {
       receipt = receipt_in(http("GET", fmt::format("{}/{}.m4s", urls.at(url), number)).body);
       return !receipt.empty();
     }));
     return receipt;
-  };
-  const auto acknowledge = [&](const std::string& receipt) {
+  }
+  int acknowledge(const std::string& receipt) {
     return http("POST", urls.at(0) + "/acks", "", util::dump({{"receipts", {receipt}}})).status;
+  }
+
+  const running_cluster cluster{3, 1};
+  std::vector<std::string> urls;
+};
+
+TEST_F(delivered_pixels, are_on_the_bill_of_a_match_that_bills_them) {
+  util::json choices = util::json::parse(catalogue);
+  choices["billing"] = "delivered";
+  start(choices.dump());
+  fetch(0, 0);
+  fetch(1, 1);
+  ASSERT_EQ(acknowledge(fetch(0, 2)), 200);
+  const auto has_both = [&](const std::string& by) {
+    const std::string bill =
+        run_program({"impressions", "--cluster", cluster.dir(), "--format", "bill", "--by", by}).output;
+    return ::testing::Value(bill, ::testing::ContainsRegex(
+                                      "final,basis\r\n[^\n]*aurora,1,final,[^,]*,false,acknowledged\r\n"
+                                      "[^\n]*aurora,2,final,[^,]*,false,delivered\r\n"));
   };
+  for (const char* by : {"sponsor", "stretch", "session"}) {
+    EXPECT_TRUE(eventually([&] { return has_both(by); })) << by;
+  }
+}
+
+TEST_F(delivered_pixels, without_a_receipt_count_once_in_a_figure_of_their_own) {
+  start(catalogue);
   const auto totals_are = [&](int acknowledged, int delivered) {
     const util::json totals = cluster.operate("s1-m0", "/v1/matches/final/impressions").json();
     return totals.value("total", -1) == acknowledged &&

@@ -58,5 +58,20 @@ TEST(Table, StretchesHaveARowASponsor) {
       "first_segment,last_segment,from_minute,sponsor,impressions\r\n150,299,15,a,7\r\n150,299,15,b,0\r\n");
 }
 
+TEST(Table, ABillByDeliveriesHasALastColumnForTheBasis) {
+  const util::json totals = util::json::parse(R"({"match": "final", "complete_as_of": 0, "final": true,
+      "billing": "delivered", "sponsors": {"zest": 5}, "delivered": {"sponsors": {"zest": 3}},
+      "redirected": {"sponsors": {"aurora": 2}}})");
+  EXPECT_EQ(with_bill_columns(on_each_basis(totals, sponsor_table), totals).to_csv(),
+            "sponsor,impressions,match,complete_as_of,final,basis\r\n"
+            "zest,5,final,,true,acknowledged\r\nzest,3,final,,true,delivered\r\naurora,2,final,,true,"
+            "redirected\r\n");
+  util::json unread = totals;
+  unread["delivered"] = nullptr;
+  EXPECT_THROW(on_each_basis(unread, sponsor_table), std::runtime_error);
+  unread.erase("billing");
+  EXPECT_EQ(on_each_basis(unread, sponsor_table).to_csv(), "sponsor,impressions\r\nzest,5\r\n");
+}
+
 }  // namespace
 }  // namespace touchline::ctl

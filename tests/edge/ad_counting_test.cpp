@@ -72,7 +72,7 @@ struct ad_watcher : match_with_ads {
   ad_counts deliveries(node_id at) {
     std::optional<sessions::delivery_totals> found;
     cluster.edges[at].real_sessions().impressions().deliveries_of(
-        simulated_cluster::match, [&found](auto given) { found = std::move(given); });
+        simulated_cluster::match, {}, [&found](auto given) { found = std::move(given); });
     cluster.world.run_until([&] { return found.has_value(); }, 10'000);
     return named_counts(advertising(), found.value().by_sponsor);
   }
@@ -326,7 +326,15 @@ TEST_F(served_break, an_edge_that_is_told_to_stop_leaves_no_beacon_unsent_and_no
   EXPECT_EQ(events_reported(), every_event());
 }
 
-TEST_F(served_break, known_issue_without_receipts_the_rest_of_that_ad_has_none) {
+TEST_F(served_break, an_edge_that_fails_between_two_segments_voids_nothing_of_a_stock_players_ad) {
+  play_all(0, {0, 1, 2}, false);
+  cluster.world.run_for(300);
+  cluster.silence(0);
+  play_all(1, {3, 4, 5, 6, 7}, false);
+  EXPECT_EQ(events_reported(), every_event());
+}
+
+TEST_F(served_break, known_issue_one_that_fails_just_after_a_segment_voids_the_rest) {
   play_all(0, {0, 1, 2}, false);
   cluster.silence(0);
   play_all(1, {3, 4, 5, 6, 7}, false);

@@ -76,7 +76,8 @@ class fake_session_store final : public sessions::session_store {
   }
   void acknowledge(sessions::lease_id, impression) override {}
   std::shared_ptr<void> expect_delivery(match_id, session_id) override { return expected; }
-  void note_delivery(match_id, session_id, impression shown, std::function<void()>) override {
+  void note_delivery(match_id, session_id, impression shown, std::function<void()>,
+                     sessions::delivery_basis) override {
     delivered.push_back(shown.segment);
   }
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}

@@ -5,6 +5,7 @@
 #include "sessions/client/member_record.h"
 #include "sessions/simulated_shard.h"
 #include "sessions/storage/disk_keys.h"
+#include "sessions/totals/billable_totals.h"
 
 namespace touchline::testing {
 namespace {
@@ -94,7 +95,7 @@ TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
   const auto write_bill = [&](std::size_t at_origin, std::uint32_t number) {
     std::shared_ptr<void> writer;
     return await<sessions::totals>(
-        [&](const auto& done) { writer = origin(at_origin).write_bill(match, number, done); });
+        [&](const auto& done) { writer = origin(at_origin).write_bill(match, number, false, done); });
   };
   const auto stretches = [&](sessions::bill_id bill) {
     return await<std::optional<stretch_table>>(
@@ -243,7 +244,7 @@ TEST_F(Accounts, AFirstDeliveryThatIsLostWithItsEdgeIsNotReadAsNone) {
   restart(home);
   world.run_for(15'000);
   const auto counted = await<std::optional<sessions::delivery_totals>>([&](const auto& done) {
-                         cluster[home].accounts().deliveries_of(match, done);
+                         cluster[home].accounts().deliveries_of(match, {}, done);
                        }).value();
   EXPECT_TRUE(counted.incomplete || counted.by_sponsor == counts{1});
 }
@@ -251,28 +252,103 @@ TEST_F(Accounts, AFirstDeliveryThatIsLostWithItsEdgeIsNotReadAsNone) {
 TEST_F(Accounts, DeliveriesSayWhenTheyLackWhatAnEdgeHoldsOrTookWithIt) {
   const auto deliveries = [&] {
     const auto counted = await<std::optional<sessions::delivery_totals>>([&](const auto& done) {
-                           cluster[outsider()].accounts().deliveries_of(match, done);
+                           cluster[outsider()].accounts().deliveries_of(match, {}, done);
                          }).value();
     return std::pair(counted.by_sponsor, counted.incomplete);
   };
   at(home).note_delivery(match, viewer.session, {7, 0, 0});
+  std::shared_ptr<void> of_8 = at(home).expect_delivery(match, viewer.session);
   world.run_for(2000);
-  EXPECT_EQ(deliveries(), std::pair(counts{}, true));
-  world.run_for(11'000);
+  EXPECT_EQ(deliveries(), std::pair(counts{1}, true));
+  of_8.reset();
+  world.run_for(2000);
   EXPECT_EQ(deliveries(), std::pair(counts{1}, false));
 
-  at(home).note_delivery(match, viewer.session, {8, 0, 0});
+  of_8 = at(home).expect_delivery(match, viewer.session);
   world.run_for(2000);
+  at(home).note_delivery(match, viewer.session, {8, 0, 0});
   restart(home);
   at(home).note_delivery(match, viewer.session, {9, 0, 0});
   world.run_for(15'000);
   EXPECT_EQ(deliveries(), std::pair(counts{2}, true));
 
   std::shared_ptr<void> writer;
-  origin(0).set_final(match, await<sessions::totals>(
-                                 [&](const auto& done) { writer = origin(0).write_bill(match, 1, done); }));
+  origin(0).set_final(match, await<sessions::totals>([&](const auto& done) {
+                        writer = origin(0).write_bill(match, 1, false, done);
+                      }));
   world.run_for(2000);
   EXPECT_TRUE(cluster[home].accounts().totals_of(match).value().delivered.incomplete);
+}
+
+TEST_F(Accounts, ABillWithDeliveriesHasEachSegmentOnOneBasisForGood) {
+  using enum sessions::delivery_basis;
+  // The replicas of a read quorum need not agree on which deliveries have been acknowledged.
+  for (segment_number number = 0; number < 10; ++number) {
+    at(home).note_delivery(match, viewer.session, {number, 0}, nullptr, number < 7 ? delivered : redirected);
+  }
+  const session_id stock{0, 1, 3000};
+  at(outsider()).note_delivery(match, stock, {4, 1}, nullptr, redirected);
+  world.run_for(2000);
+  cut_off_last_two();
+  ASSERT_TRUE(record(home, {0, 0}) && record(home, {9, 0}));
+  world.heal();
+  world[replicas[1]].pause();
+  world[replicas[2]].pause();
+  std::shared_ptr<void> writer;
+  const auto billed =
+      await<sessions::totals>([&](const auto& done) { writer = origin(0).write_bill(match, 1, true, done); });
+  EXPECT_EQ(billed.by_sponsor, counts{2});
+  EXPECT_EQ(billed.delivered.by_sponsor, counts{6});
+  EXPECT_EQ(billed.delivered.redirected, (counts{2, 1}));
+
+  world[replicas[1]].resume();
+  world[replicas[2]].resume();
+  sessions::wire::batch late;
+  late.set_match(match);
+  sessions::pack(
+      *late.mutable_records(), sessions::session_key::of(viewer.session),
+      sessions::record{.runs = {{1, 2}}, .control = sessions::control_ref({.delivered = {{20, 29}}})});
+  repair_brings_batch(late);
+  origin(0).set_final(match, billed);
+  world.run_for(5000);
+  restart_edges();
+  world.run_for(10'000);
+  sessions::accounts& accounts = cluster[outsider()].accounts();
+  EXPECT_EQ(accounts.totals_of(match).value().delivered.redirected, (counts{2, 1}));
+  const auto surveyed = await<std::optional<sessions::delivery_totals>>(
+      [&](const auto& done) { accounts.deliveries_of(match, billed.bill, done); });
+  EXPECT_EQ(surveyed.value().stretches, sessions::stretch_table{{6}});
+  EXPECT_EQ(surveyed.value().redirected_stretches, (sessions::stretch_table{{2, 1}}));
+  const auto page = await<std::optional<sessions::session_page>>(
+      [&](const auto& done) { accounts.export_page(match, billed.bill, 0, done); });
+  ASSERT_EQ(page.value().sessions.size(), 2);
+  const auto ranges = [](const std::vector<sessions::impression_run>& runs) {
+    segment_ranges found;
+    for (const sessions::impression_run& each : runs) {
+      found.push_back({each.first, each.last});
+    }
+    return found;
+  };
+  EXPECT_EQ(ranges(page->sessions[0].runs), (segment_ranges{{0, 0}, {9, 9}}));
+  EXPECT_EQ(ranges(page->sessions[0].delivered), (segment_ranges{{1, 6}}));
+  EXPECT_EQ(ranges(page->sessions[0].redirected), (segment_ranges{{7, 8}}));
+  EXPECT_EQ(ranges(page->sessions[1].redirected), (segment_ranges{{4, 4}}));
+}
+
+TEST_F(Accounts, DeliveriesCountTowardGoalsOnlyIfTheMatchBillsThem) {
+  at(home).note_delivery(match, viewer.session, {1, 0});
+  at(home).note_delivery(match, viewer.session, {2, 0});
+  at(home).note_delivery(match, viewer.session, {3, 1}, nullptr, sessions::delivery_basis::redirected);
+  ASSERT_TRUE(record(home, {1, 0}));
+  world.run_for(5000);
+  sessions::billable_totals billable(world[cluster.origins()[0]], origin(0).impressions());
+  model::match_info info;
+  info.set_id(match);
+  EXPECT_EQ(billable.of(info).value().by_sponsor, counts{1});
+  info.mutable_choices()->set_bills_deliveries(true);
+  EXPECT_FALSE(billable.of(info).has_value());
+  world.run_for(1000);
+  EXPECT_EQ(billable.of(info).value().by_sponsor, (counts{2, 1}));
 }
 
 TEST_F(Accounts, StretchesHoldWhatWasConfirmedThoughACutOffReplicaHoldsMore) {
@@ -312,7 +388,7 @@ TEST_F(Accounts, AShardWithManyRunsIsCountedByStretchInPages) {
   EXPECT_EQ(counted, sessions::stretch_table(2, counts(2, viewers * stretch_segments / 2)));
   const std::uint64_t sent_before = world[cluster.origins()[0]].messages_sent;
   const auto delivered = await<std::optional<sessions::delivery_totals>>(
-      [&](const auto& done) { origin(0).impressions().deliveries_of(match, done); });
+      [&](const auto& done) { origin(0).impressions().deliveries_of(match, {}, done); });
   EXPECT_EQ(delivered.value().by_sponsor, counts{3 * viewers});
   EXPECT_GE(world[cluster.origins()[0]].messages_sent - sent_before, 3 * replicas.size());
 }

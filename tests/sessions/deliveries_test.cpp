@@ -59,7 +59,7 @@ struct delivery_writing : testing::simulated_shard {
   delivery_totals figure() {
     world.run_for(3000);
     return await<std::optional<delivery_totals>>(
-               [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); })
+               [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, {}, done); })
         .value();
   }
   bool incomplete() { return figure().incomplete; }
@@ -80,12 +80,19 @@ struct deliveries_of_an_ended_session : delivery_writing {
   }
 };
 
-TEST_F(deliveries_of_an_ended_session, leave_the_figure_incomplete_if_any_is_refused) {
+TEST_F(deliveries_of_an_ended_session, count_up_to_its_end_as_receipts_do_and_mark_nothing) {
+  ASSERT_TRUE(end_from(5).empty());
   deliver({4, 5});
-  end_from(5);
-  EXPECT_TRUE(incomplete());
-  restart_edges();
-  EXPECT_TRUE(incomplete());
+  EXPECT_EQ(figure().by_sponsor, testing::counts{1});
+  EXPECT_FALSE(incomplete());
+}
+
+TEST_F(deliveries_of_an_ended_session, survive_a_revocation_that_comes_two_seconds_later) {
+  deliver({4, 5});
+  world.run_for(2000);
+  end_from(0);
+  EXPECT_EQ(figure().by_sponsor, testing::counts{2});
+  EXPECT_FALSE(incomplete());
 }
 
 TEST_F(deliveries_of_an_ended_session, leave_the_figure_complete_if_each_is_counted_somewhere) {
@@ -104,13 +111,6 @@ TEST_F(deliveries_of_an_ended_session, that_its_successor_may_earn_are_not_taken
   EXPECT_EQ(figure().by_sponsor, testing::counts{1});
   restart_edges();
   EXPECT_EQ(figure().by_sponsor, testing::counts{1});
-}
-
-TEST_F(deliveries_of_an_ended_session, known_issue_are_lost_if_the_edge_had_yet_to_store_them) {
-  deliver({4, 5});
-  end_from(5);
-  const testing::counts counted = figure().by_sponsor;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counted, testing::counts{2}), "");
 }
 
 TEST_F(deliveries_of_an_ended_session, known_issue_are_taken_by_a_replica_that_missed_the_end) {
@@ -134,6 +134,26 @@ TEST_F(delivery_writing, is_incomplete_if_an_edge_stops_before_it_hears_what_bec
   cluster.kill(outsider());
   expected.reset();
   EXPECT_TRUE(incomplete());
+}
+
+TEST_F(delivery_writing, loses_under_3_s_in_a_crash_and_says_how_much_that_can_be) {
+  const node_id edge = outsider();
+  std::vector<std::pair<session_id, lease_id>> watching;
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    const session_claims session{.session = {0, 1, 1000 + index}, .match = testing::match};
+    watching.emplace_back(session.session, at(edge).attach(session, true));
+  }
+  for (std::uint32_t tenth = 0; tenth < 200; ++tenth) {  // each viewer has its own phase of 2 s
+    const auto& [session, lease] = watching[tenth % 20];
+    at(edge).note_fetch(lease);
+    at(edge).note_delivery(testing::match, session, {tenth / 20, 0});
+    world.run_for(100);
+  }
+  cluster.kill(edge);
+  const delivery_totals left = figure();
+  EXPECT_GE(left.by_sponsor.at(0), 200 - 15);
+  EXPECT_LE(left.by_sponsor.at(0), 200);
+  EXPECT_EQ(left.missing_viewer_s, 20 * 3);
 }
 
 /// An edge may send overlays for as long as it has a lease. The parameter is how soon it is cut off.
@@ -234,7 +254,7 @@ TEST(deliveries, are_incomplete_once_one_of_two_replicas_has_lost_its_disk) {
   cluster.start(lost);
   cluster.world.run_for(10'000);
   std::optional<delivery_totals> counted;
-  cluster[lost].accounts().deliveries_of(testing::match, [&](const auto& found) { counted = found; });
+  cluster[lost].accounts().deliveries_of(testing::match, {}, [&](const auto& found) { counted = found; });
   cluster.world.run_for(3000);
   EXPECT_TRUE(counted.value().incomplete);
 }
@@ -270,7 +290,7 @@ TEST_F(delivery_writing, loses_nothing_if_an_edge_stops_as_soon_as_it_holds_none
   cluster.kill(edge);
   world.run_for(5000);
   const auto counted = await<std::optional<delivery_totals>>(
-      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
+      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, {}, done); });
   EXPECT_FALSE(counted.value().by_sponsor.empty());
   EXPECT_FALSE(counted.value().incomplete);
 }
@@ -288,7 +308,7 @@ TEST_F(delivery_writing, loses_nothing_however_long_an_edge_is_cut_off) {
   world.run_for(20'000);
   EXPECT_EQ(metrics().pending_deliveries.Value(), held_before);
   const auto counted = await<std::optional<delivery_totals>>(
-      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
+      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, {}, done); });
   EXPECT_EQ(counted.value().by_sponsor, std::vector<std::uint64_t>{10});
   EXPECT_FALSE(counted.value().incomplete);
 }
@@ -304,7 +324,7 @@ TEST_F(delivery_writing, takes_no_longer_after_a_freeze) {
   cluster.kill(edge);
   world.run_for(5000);
   const auto counted = await<std::optional<delivery_totals>>(
-      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
+      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, {}, done); });
   EXPECT_FALSE(counted.value().by_sponsor.empty());
 }
 

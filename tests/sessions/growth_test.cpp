@@ -151,7 +151,7 @@ TEST(Growth, ABillOfManyShardsIsWrittenWithinItsTime) {
     cluster[edge].media.latency_ms = 400;
   }
   bool written = false;
-  const auto writer = cluster[cluster.origins()[0]].origin->write_bill(growing_match, 1,
+  const auto writer = cluster[cluster.origins()[0]].origin->write_bill(growing_match, 1, false,
                                                                        [&](const auto&) { written = true; });
   EXPECT_LT(cluster.world.run_until([&] { return written; }, 15'000), 15'000);
 }

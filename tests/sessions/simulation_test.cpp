@@ -182,7 +182,7 @@ TEST(Invariant, ABillHoldsEveryReceiptThatIsEverConfirmed) {
       if (!bill && cluster.running(origin) && cluster[origin].view->map().shards_size() > 0 &&
           (!writer || writer_life != cluster[origin].life)) {
         writer_life = cluster[origin].life;
-        writer = cluster[origin].origin->write_bill(viewer.match, ++bills,
+        writer = cluster[origin].origin->write_bill(viewer.match, ++bills, false,
                                                     [&](const auto& billed) { bill = billed; });
       }
     };

@@ -45,7 +45,8 @@ std::function<void()> delivery_counter::callback_for(const segment_request& requ
 void delivery_counter::count_redirect(const feed::match& match, track_id track, const session_id& session,
                                       const impression& shown) {
   if (is_in_picture(match, track, shown)) {
-    count(match.info.id(), session, shown);
+    sessions_.note_delivery(match.info.id(), session, shown, on_delivery_(session, shown),
+                            sessions::delivery_basis::redirected);
   }
 }
 

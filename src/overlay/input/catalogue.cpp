@@ -76,6 +76,14 @@ std::string read_list(const json& object, const list_rule& rule, name_list& out)
   return {};
 }
 
+std::string read_billing(const json& object, model::catalogue& out) {
+  const json name = object.value("billing", json("acknowledged"));
+  out.set_bills_deliveries(name == "delivered");
+  return out.bills_deliveries() || name == "acknowledged"
+             ? ""
+             : fmt::format(R"("billing" is {}, but must be "acknowledged" or "delivered")", excerpt(name));
+}
+
 std::string read_compositor(const json& object, model::catalogue& out) {
   const json name = object.value("compositor", json("metadata"));
   out.set_pixels(name == "pixels");
@@ -166,9 +174,10 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   std::uint32_t max_segment_s = 0;
   std::uint32_t max_kbit_s = 0;
   std::string error = first_error(
-      {check_keys(*object, "the catalogue",
-                  {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s",
-                   "max_kbit_s", "compositor", "protection", "rewind_s", "pictures", "ad_free_pictures"}),
+      {check_keys(
+           *object, "the catalogue",
+           {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s", "max_kbit_s",
+            "billing", "compositor", "protection", "rewind_s", "pictures", "ad_free_pictures"}),
        read_list(*object, language_rule, *choices.mutable_languages()),
        read_list(*object, stats_rule, *choices.mutable_stats()),
        read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
@@ -177,8 +186,8 @@ parsed_catalogue parse_catalogue(std::string_view body) {
        read_count(*object, "max_kbit_s", "kilobits a second", max_declared_kbit_s, max_kbit_s),
        read_teams(object->value("teams", json::object()), *choices.mutable_home(), *choices.mutable_away()),
        read_players(object->value("players", json::object()), *choices.mutable_players()),
-       read_compositor(*object, choices), read_pictures(*object, choices), read_protection(*object, choices),
-       read_rewind(*object, choices)});
+       read_billing(*object, choices), read_compositor(*object, choices), read_pictures(*object, choices),
+       read_protection(*object, choices), read_rewind(*object, choices)});
   if (!error.empty()) {
     return {.error = std::move(error)};
   }
@@ -208,6 +217,9 @@ std::string catalogue_json(const model::catalogue& choices) {
   }
   if (choices.rewind_s() != 0) {
     object["rewind_s"] = choices.rewind_s();
+  }
+  if (choices.bills_deliveries()) {
+    object["billing"] = "delivered";
   }
   if (choices.pixels()) {
     object["compositor"] = "pixels";

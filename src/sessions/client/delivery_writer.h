@@ -1,9 +1,9 @@
 // Writes the segments that this machine has delivered to the sessions' replicas, one batch a shard.
 //
-// A delivery waits for one whole period first. By then a player that sends receipts has acknowledged it, so
-// the count of unacknowledged deliveries does not rise and fall with every segment.
-// From before its sending until then the partition is marked, so that a count which lacks it says so
-// (model/delivery_mark.h). The mark stands for as long as anything holds it.
+// They leave with the next wave (round_schedule.h), so they share its envelopes. One that is lost with its
+// edge would void the rest of an ad, so an ad's take the next keepalive if their shard gets those. From
+// before a delivery's sending until it is stored the partition is marked, so that a count which lacks it says
+// so (model/delivery_mark.h). The mark stands for as long as anything holds it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,7 +13,7 @@
 #include <memory>
 #include <vector>
 
-#include "sessions/client/quorum_client.h"
+#include "sessions/client/control_link.h"
 #include "sessions/model/delivery_mark.h"
 #include "sessions/model/record.h"
 
@@ -23,13 +23,14 @@ class delivery_writer {
  public:
   using place = std::pair<shard_id, match_id>;
 
-  delivery_writer(util::scheduler& clock, quorum_caller& quorum, std::uint64_t random)
-      : clock_(clock), quorum_(quorum), writer_(static_cast<std::uint32_t>(random)), timer_(clock) {}
+  delivery_writer(util::scheduler& clock, control_link& control, std::uint64_t random)
+      : clock_(clock), control_(control), writer_(static_cast<std::uint32_t>(random)) {}
 
   /// As session_store::expect_delivery.
   [[nodiscard]] std::shared_ptr<void> expect(match_id match, session_id session);
-  void add(match_id match, session_id session, impression delivered, std::function<void()> on_stored);
-  /// As edge_sessions::hurry_deliveries.
+  void add(match_id match, session_id session, impression delivered, delivery_basis basis,
+           std::function<void()> on_stored);
+  /// As loop_sessions::hurry_deliveries.
   bool hurry();
 
   void hold_mark(const place& where);
@@ -41,11 +42,15 @@ class delivery_writer {
   }
 
  private:
-  struct unstored {
-    absl::flat_hash_map<session_key, run_list> runs;
-    std::vector<std::function<void()>> on_stored;
+  struct session_deliveries {
+    run_list runs;
+    segment_ranges redirected;
   };
-  using deliveries = std::map<place, unstored>;
+  struct unstored {
+    absl::flat_hash_map<session_key, session_deliveries> sessions;
+    std::vector<std::function<void()>> on_stored;
+    bool is_pressing = false;
+  };
   struct held_mark {
     int holds = 0;  // never 0
     std::uint64_t serial = 0;
@@ -57,23 +62,25 @@ class delivery_writer {
 
   void mark(const place& where, bool unstored);
   void send_mark(const pending_mark& pending);
-  [[nodiscard]] millis period_ms() const;
   void schedule();
-  void end_period_at(millis at_ms);
-  void write_due();
+  void write_waiting(bool only_pressing);
   void write(const place& where, unstored due);
   void write_with_next(const place& where, const unstored& failed);
+  void tell_stored(const std::vector<std::function<void()>>& listeners);
 
   util::scheduler& clock_;
-  quorum_caller& quorum_;
+  control_link& control_;
   std::uint32_t writer_;
   bool hurried_ = false;
   std::uint64_t marks_ = 0;
   std::map<place, held_mark> marked_;
-  deliveries this_period_;
-  deliveries last_period_;
+  std::map<place, unstored> waiting_;
+  std::size_t listeners_ = 0;  // that have yet to run, wherever they are
+  std::vector<std::function<void()>> to_tell_;
   std::vector<pending_mark> failed_marks_;
-  util::timer timer_;
+  util::timer wave_timer_{clock_};
+  util::timer pressing_timer_{clock_};
+  util::timer telling_timer_{clock_};
   std::shared_ptr<delivery_writer*> self_ = std::make_shared<delivery_writer*>(this);
 };
 

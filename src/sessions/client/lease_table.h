@@ -176,6 +176,7 @@ class lease_table {
     std::uint64_t emptied_mark = 0;  // the highest in any answer
     std::optional<delivery_mark> mark;
     bool mark_is_new = false;
+    std::uint32_t viewers = 0;  // of the group, which the mark tells
   };
   struct waiter {
     lease_ref of;

@@ -75,10 +75,7 @@ void lease_table::send_rounds(const due_rounds& due) {
 }
 
 void lease_table::await_wave() {
-  // A timer may run a little early by the wall clock, and must not then make the same wave again.
-  constexpr millis least_ms = wave_period_ms / 10;
-  wave_timer_.once(least_ms + wave_period_ms - ((clock_.wall_ms() + least_ms) % wave_period_ms),
-                   [this] { send_wave(); });
+  wave_timer_.once(until_wave_ms(clock_.wall_ms()), [this] { send_wave(); });
 }
 
 void lease_table::send_wave() {
@@ -184,7 +181,8 @@ lease_table::round lease_table::begin_round(const group& from, millis now_ms) co
           .horizon = from.highest_ack ? horizon_above(*from.highest_ack, segment_ms_(from.match)) : 0,
           .sent_ms = now_ms,
           .mark = mark_of(from),
-          .mark_is_new = from.holds_mark && !from.quorum_has_mark};
+          .mark_is_new = from.holds_mark && !from.quorum_has_mark,
+          .viewers = static_cast<std::uint32_t>(from.members.size())};
 }
 
 void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
@@ -247,7 +245,9 @@ void lease_table::send(round batch, std::function<void()> on_renewed) {
     pack_mark(batch.records, receipt_horizon{batch.horizon});
   }
   if (batch.mark) {
-    pack_mark(batch.records, *batch.mark);
+    delivery_mark told = *batch.mark;
+    told.viewers = batch.viewers;
+    pack_mark(batch.records, told);
   }
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));

@@ -24,6 +24,12 @@ constexpr millis wave_period_ms = 750;
 /// Leaves time for a lost packet to be sent again before the leases lapse.
 constexpr millis max_renewal_age_ms = 2200;
 
+/// A timer may run a little early by the wall clock, and must not then make the same wave again.
+constexpr millis until_wave_ms(millis wall_ms) {
+  constexpr millis least_ms = wave_period_ms / 10;
+  return least_ms + wave_period_ms - ((wall_ms + least_ms) % wave_period_ms);
+}
+
 class round_schedule {
  public:
   enum class round_kind : std::uint8_t { none, acks_only, renewal };

@@ -1,5 +1,7 @@
 #include "sessions/model/audience_codec.h"
 
+#include "sessions/model/counting.h"
+
 namespace touchline::sessions {
 namespace {
 
@@ -51,7 +53,7 @@ void add_to_audience(const wire::batch& asked, const session_key& key, const rec
   wire::audience_entry entry;
   if (query.has_sponsor()) {
     count_by_span(held.runs_in(asked.bill()), query, *entry.mutable_impressions());
-    count_by_span(runs_without(held.control->delivered, held.runs), query, *entry.mutable_delivered());
+    count_by_span(counted_by_delivery(held).delivered, query, *entry.mutable_delivered());
     if (entry.impressions().empty() && entry.delivered().empty()) {
       return;
     }

@@ -35,10 +35,22 @@ run_list counted(std::span<const run> runs, std::size_t from) {
   return worth;
 }
 
-run_list counted_by_delivery(const record& session) {
-  return session.control->delivered.empty()
-             ? run_list()
-             : runs_without(counted(received_by(session)), counted(session.runs));
+counted_deliveries counted_by_delivery(const record& session, std::uint32_t bill) {
+  const session_control& held = *session.control;
+  if (bill != 0 && bill == held.billed.bill) {
+    return {{held.billed.delivered.begin(), held.billed.delivered.end()},
+            {held.billed.redirected.begin(), held.billed.redirected.end()}};
+  }
+  if (bill != 0 || held.delivered.empty()) {
+    return {};
+  }
+  const run_list added = runs_without(counted(received_by(session)), counted(session.runs));
+  run_list by_cdn;
+  for (const segment_range& each : held.redirected) {
+    by_cdn.push_back({each.first, each.last});
+  }
+  const run_list by_edge = runs_without(added, by_cdn);
+  return {by_edge, runs_without(added, by_edge)};
 }
 
 }  // namespace touchline::sessions

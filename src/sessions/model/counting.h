@@ -20,7 +20,13 @@ inline run_list received_by(const record& session) {
   return united(session.runs, session.control->delivered);
 }
 
-/// What the session's deliveries add to what its acknowledgements count for.
-run_list counted_by_delivery(const record& session);
+struct counted_deliveries {
+  run_list delivered;
+  run_list redirected;
+};
+
+/// What the session's deliveries add to what its acknowledgements count for, now or in that bill. A segment
+/// that was both delivered and redirected counts as redirected.
+counted_deliveries counted_by_delivery(const record& session, std::uint32_t bill = 0);
 
 }  // namespace touchline::sessions

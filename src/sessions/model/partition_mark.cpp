@@ -44,6 +44,7 @@ void store(const receipt_horizon& mark, wire::partition_mark& out) {
 }
 void store(const delivery_mark& mark, wire::partition_mark& out) {
   out.set_level((2 * mark.serial) + (mark.unstored ? 1 : 0));
+  out.set_viewers(mark.viewers);
 }
 
 }  // namespace
@@ -80,7 +81,7 @@ std::optional<partition_mark> decode_mark(const session_key& key, std::string_vi
     return emptied_mark{level};
   }
   if (key.low == delivery_kind && level != 0) {
-    return delivery_mark{key.high, level / 2, level % 2 == 1};
+    return delivery_mark{key.high, level / 2, level % 2 == 1, message.viewers()};
   }
   return std::nullopt;
 }

@@ -76,6 +76,9 @@ session_control merged(session_control a, const session_control& b) {
   if (!b.reported.empty()) {
     add_ranges(a.reported, b.reported);
   }
+  if (!b.redirected.empty()) {
+    add_ranges(a.redirected, b.redirected);
+  }
   a.viewer = merged(a.viewer, b.viewer);
   a.ads = std::max(a.ads, b.ads);
   // A promise that has been kept is dropped, so that the record is again one that 0.6.0 holds whole.
@@ -104,6 +107,8 @@ std::string encode(const session_control& control) {
     wire::billed_runs& billed = *message.mutable_billed();
     billed.set_bill(control.billed.bill);
     encode_runs(control.billed.runs, *billed.mutable_runs());
+    encode_runs(control.billed.delivered, *billed.mutable_delivered());
+    encode_runs(control.billed.redirected, *billed.mutable_redirected());
   }
   if (!control.viewer.empty()) {
     *message.mutable_viewer() = to_wire(control.viewer);
@@ -118,6 +123,7 @@ std::string encode(const session_control& control) {
   message.set_ad_readers(control.ad_readers);
   write_ranges(control.announced, *message.mutable_announced());
   write_ranges(control.reported, *message.mutable_reported());
+  write_ranges(control.redirected, *message.mutable_redirected());
   return message.SerializeAsString();
 }
 
@@ -140,9 +146,12 @@ bool decode(std::string_view bytes, session_control& out) {
   out.ad_readers = message.ad_readers();
   out.announced = read_ranges(message.announced());
   out.reported = read_ranges(message.reported());
+  out.redirected = read_ranges(message.redirected());
   out.billed.bill = message.billed().bill();
   return decode_runs(message.delivered(), out.delivered) &&
-         decode_runs(message.billed().runs(), out.billed.runs);
+         decode_runs(message.billed().runs(), out.billed.runs) &&
+         decode_runs(message.billed().delivered(), out.billed.delivered) &&
+         decode_runs(message.billed().redirected(), out.billed.redirected);
 }
 
 }  // namespace touchline::sessions

@@ -41,6 +41,10 @@ inline last_attempt unnumbered_attempt(std::uint64_t version) {
 struct billed_runs {
   std::uint32_t bill = 0;
   std::vector<run> runs;
+  // Only if the match bills them. No segment is in two of the lists.
+  std::vector<run> delivered;
+  std::vector<run> redirected;
+
   bool operator==(const billed_runs&) const = default;
 };
 
@@ -63,15 +67,16 @@ struct session_control {
   ad_decision ads;
   std::int64_t promised_ballot = 0;  // 0 unless it is above the decision's
   std::uint32_t ad_readers = 0;
-  segment_ranges announced;  // see receipt_horizon.h
-  segment_ranges reported;   // the ad events in these segments have had their beacons
+  segment_ranges announced;   // see receipt_horizon.h
+  segment_ranges reported;    // the ad events in these segments have had their beacons
+  segment_ranges redirected;  // those of `delivered` that a CDN was left to send
 
   [[nodiscard]] std::int64_t highest_ballot() const { return std::max(ads.ballot, promised_ballot); }
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
     return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0 &&
            ads == ad_decision{} && promised_ballot == 0 && ad_readers == 0 && announced.empty() &&
-           reported.empty() && viewer.empty();
+           reported.empty() && redirected.empty() && viewer.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

@@ -41,7 +41,7 @@ void answer_query(const partition& contents, const wire::batch& batch, const std
   } else if (batch.query() == wire::break_records) {
     answer.set_records(contents.pack_breaks(batch));
   } else if (batch.query() == wire::all_runs) {
-    contents.list_runs(batch.bill(), batch.first_bucket(), answer);
+    contents.list_runs(batch, answer);
   } else if (batch.query() == wire::audience_page) {
     contents.list_audience(batch, answer);
   } else if (record_reader asked(batch.records()); batch.query() == wire::membership && asked.next()) {

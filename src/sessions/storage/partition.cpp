@@ -86,20 +86,16 @@ std::optional<segment_number> refusal_of(const run_list& given, const record& he
 }
 
 /// Fresh deliveries are refused where fresh acknowledgements would be.
-control_ref admitted_part(const control_ref& given, const record& held, bool receipts_closed) {
+control_ref admitted_part(const control_ref& given, const record& held, bool receipts_closed, wire::answer& answer) {
+  const segment_number from = receipts_closed ? 0 : held.control.ended_from();
+  if (given->delivered.empty() || given->delivered.back().last < from) {
+    return given;
+  }
+  answer.set_deliveries_refused(true);
   session_control admitted = *given;
-  const run_list in_time = runs_before(given->delivered, receipts_closed ? 0 : held.control.ended_from());
+  const run_list in_time = runs_before(given->delivered, from);
   admitted.delivered.assign(in_time.begin(), in_time.end());
   return control_ref(std::move(admitted));
-}
-
-/// Whether the session's end has left out a delivery that is in neither figure. It cannot be taken, since a
-/// session that replaced this one may earn the same segment. `held` has the admitted part already.
-bool loses_deliveries(std::span<const run> given, const record& held) {
-  if (given.empty() || given.back().last < held.control.ended_from()) {
-    return false;
-  }
-  return !runs_without(given, received_by(held)).empty();
 }
 
 /// Runs come in order, so most are in the same stretch as the one before.
@@ -112,9 +108,9 @@ class sparse_stretches {
     return last_->second;
   }
 
-  void write_to(wire::answer& out) const {
+  void write_to(google::protobuf::Map<std::uint32_t, wire::counts>& out) const {
     for (const auto& [stretch, by_sponsor] : counts_) {
-      (*out.mutable_stretches())[stretch].mutable_by_sponsor()->Assign(by_sponsor.begin(), by_sponsor.end());
+      out[stretch].mutable_by_sponsor()->Assign(by_sponsor.begin(), by_sponsor.end());
     }
   }
 
@@ -141,6 +137,20 @@ std::uint64_t length_of(std::span<const run> runs) {
                                std::mem_fn(&run::length));
 }
 
+std::uint64_t length_of(const billed_runs& billed) {
+  return length_of(billed.runs) + length_of(billed.delivered) + length_of(billed.redirected);
+}
+
+/// All that counted_by_delivery() needs besides the runs.
+session_control deliveries_in(const session_control& held, std::uint32_t bill) {
+  if (bill == 0) {
+    return {.delivered = held.delivered, .redirected = held.redirected};
+  }
+  return held.billed.bill == bill
+             ? session_control{.billed = {bill, {}, held.billed.delivered, held.billed.redirected}}
+             : session_control{};
+}
+
 }  // namespace
 
 bool partition::merge(std::string_view records, const merge_options& options) {
@@ -164,9 +174,9 @@ bool partition::merge(std::string_view records, const merge_options& options) {
       continue;
     }
     record& held = found->second;
-    learned |= options.from_viewers && !given.control.empty()
-                   ? merge_fresh_control(reader.key(), held, given.control, closed, *options.answer)
-                   : merge_control(reader.key(), held.control, given.control);
+    learned |=
+        merge_control(reader.key(), held.control,
+                      options.from_viewers ? admitted_part(given.control, held, closed, *options.answer) : given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
     const auto refused_from =
         options.from_viewers ? refusal_of(given.runs, held, closed, billed) : std::nullopt;
@@ -241,21 +251,11 @@ bool partition::merge_control(const session_key& key, control_ref& held, const c
   digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, *held);
   if (both.billed.bill != held->billed.bill) {
     TOUCHLINE_ASSERT(both.billed.bill > held->billed.bill);
-    impressions_by_bill_[held->billed.bill] -= length_of(held->billed.runs);
-    impressions_by_bill_[both.billed.bill] += length_of(both.billed.runs);
+    impressions_by_bill_[held->billed.bill] -= length_of(held->billed);
+    impressions_by_bill_[both.billed.bill] += length_of(both.billed);
   }
   held = control_ref(std::move(both));
   return true;
-}
-
-bool partition::merge_fresh_control(const session_key& key, record& held, const control_ref& given,
-                                    bool receipts_closed, wire::answer& answer) {
-  bool learned = merge_control(key, held.control, admitted_part(given, held, receipts_closed));
-  if (!receipts_closed && loses_deliveries(given->delivered, held)) {
-    answer.set_deliveries_unstored(true);
-    learned |= merge_mark(refused_deliveries);
-  }
-  return learned;
 }
 
 bool partition::merge_preferences(const session_key& key, preferences& held, const preferences& given) {
@@ -401,12 +401,17 @@ bool partition::holds_whole_bill(std::uint32_t bill) const {
                        mark->impressions == (held == impressions_by_bill_.end() ? 0 : held->second));
 }
 
-void partition::list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const {
-  std::size_t bucket = first_bucket;
+void partition::list_runs(const wire::batch& asked, wire::answer& out) const {
+  std::size_t bucket = asked.first_bucket();
   for (; bucket < bucket_count && out.records().size() < run_page_bytes; ++bucket) {
     for (const auto& [key, held] : buckets_[bucket]) {
-      if (const std::span<const run> runs = held.runs_in(bill); !runs.empty()) {
-        pack(*out.mutable_records(), key, held.chosen, runs);
+      const std::span<const run> runs = held.runs_in(asked.bill());
+      const record listed{
+          held.chosen,
+          {runs.begin(), runs.end()},
+          asked.with_deliveries() ? control_ref(deliveries_in(*held.control, asked.bill())) : control_ref()};
+      if (!runs.empty() || !listed.control.empty()) {
+        pack(*out.mutable_records(), key, listed);
       }
     }
   }
@@ -427,29 +432,38 @@ void partition::list_audience(const wire::batch& asked, wire::answer& out) const
       }
     }
   }
-  counted.write_to(out);
+  counted.write_to(*out.mutable_stretches());
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));
 }
 
 void partition::count_stretches(const wire::batch& asked, wire::answer& out) const {
   const bool deliveries = asked.query() == wire::delivery_counts;
   sparse_stretches sums;
+  sparse_stretches redirected;
   std::size_t bucket = asked.first_bucket();
   for (std::size_t runs = 0; bucket < bucket_count && runs < count_page_runs; ++bucket) {
     for (const auto& [key, held] : buckets_[bucket]) {
-      for (const run& each : deliveries ? counted_by_delivery(held) : counted(held.runs_in(asked.bill()))) {
+      const counted_deliveries added =
+          deliveries ? counted_by_delivery(held, asked.bill()) : counted_deliveries{};
+      for (const run& each : deliveries ? added.delivered : counted(held.runs_in(asked.bill()))) {
         add_to_stretches(each, sums);
+      }
+      for (const run& each : added.redirected) {
+        add_to_stretches(each, redirected);
       }
       runs += held.runs.size() + held.control->delivered.size();
     }
     out.set_digest(out.digest() + digests_[bucket]);
   }
-  sums.write_to(out);
+  sums.write_to(*out.mutable_stretches());
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));
-  out.set_deliveries_unstored(std::ranges::any_of(marks_, [](const auto& each) {
-    const auto* mark = std::get_if<delivery_mark>(&each.second);
-    return mark != nullptr && mark->unstored;
-  }));
+  redirected.write_to(*out.mutable_redirected());
+  for (const auto& [key, each] : marks_) {
+    if (const auto* mark = std::get_if<delivery_mark>(&each); mark != nullptr && mark->unstored) {
+      out.set_deliveries_unstored(true);
+      out.set_unstored_viewers(out.unstored_viewers() + mark->viewers);
+    }
+  }
 }
 
 bucket_digests digests_in(const google::protobuf::RepeatedField<std::uint64_t>& buckets) {

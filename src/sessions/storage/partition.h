@@ -32,8 +32,7 @@ using bucket_digests = std::array<std::uint64_t, bucket_count>;
 struct merge_options {
   /// Gets an update for each record whose preferences are newer here, or whose session has ended.
   wire::answer* answer = nullptr;
-  /// The runs and deliveries are fresh, and are refused past a session's end. Needs `answer`, which gets
-  /// `deliveries_unstored` if that has left the mark `refused_deliveries`.
+  /// The runs and deliveries are fresh, and are refused past a session's end. Needs `answer`.
   bool from_viewers = false;
   /// New acknowledgements are refused for every session. Once a bill has been begun, repeats are as well.
   bool receipts_closed = false;
@@ -64,7 +63,7 @@ class partition {
   /// True for 0, which stands for the runs as they are now.
   [[nodiscard]] bool holds_whole_bill(std::uint32_t bill) const;
   /// Answers an all_runs query.
-  void list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const;
+  void list_runs(const wire::batch& asked, wire::answer& out) const;
   /// Answers an audience_page query.
   void list_audience(const wire::batch& asked, wire::answer& out) const;
   /// Answers a stretch_counts or delivery_counts query.
@@ -80,8 +79,6 @@ class partition {
   bool merge_mark(const partition_mark& given);
   bool merge_member(const session_key& key, const member_update& given);
   bool merge_control(const session_key& key, control_ref& held, const control_ref& given);
-  bool merge_fresh_control(const session_key& key, record& held, const control_ref& given,
-                           bool receipts_closed, wire::answer& answer);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
   /// For the runs from index `from` on. `sign` is 1 as they enter the partition, and -1 as they leave it.

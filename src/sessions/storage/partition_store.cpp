@@ -30,13 +30,8 @@ constexpr millis quiet_after_ms = 10'000;
 
 /// What was refused stays out of the log, or a restart would take it.
 std::string log_row(const partition& merged, std::string_view records, const merge_options& options) {
-  const bool lost_deliveries = options.from_viewers && options.answer->deliveries_unstored();
-  const bool refused = lost_deliveries || (options.from_viewers && has_refusal(*options.answer));
-  std::string row = refused ? merged.pack_named(records) : std::string(records);
-  if (lost_deliveries) {
-    pack_mark(row, refused_deliveries);
-  }
-  return row;
+  const bool refused = options.from_viewers && (options.answer->deliveries_refused() || has_refusal(*options.answer));
+  return refused ? merged.pack_named(records) : std::string(records);
 }
 
 }  // namespace

@@ -169,9 +169,9 @@ void accounts_reader::stretches_of(match_id match, bill_id bill,
                    bill.number != 0 ? 0 : counted_.as_of_ms(match), std::move(done));
 }
 
-void accounts_reader::deliveries_of(match_id match,
+void accounts_reader::deliveries_of(match_id match, bill_id bill,
                                     std::function<void(std::optional<delivery_totals>)> done) {
-  survey_deliveries(quorum_, shard_count({}), match, counted_.as_of_ms(match), std::move(done));
+  survey_deliveries(quorum_, shard_count(bill), match, bill, counted_.as_of_ms(match), std::move(done));
 }
 
 void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cursor,
@@ -179,6 +179,7 @@ void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cu
   wire::batch batch;
   batch.set_match(match);
   batch.set_bill(bill.number);
+  batch.set_with_deliveries(bill.with_deliveries);
   read_export_page(quorum_, shard_count(bill), std::move(batch), cursor, std::move(done));
 }
 

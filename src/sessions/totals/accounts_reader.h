@@ -29,7 +29,8 @@ class accounts_reader final : public accounts {
                std::function<void(std::optional<std::vector<impression_run>>)> done) override;
   void stretches_of(match_id match, bill_id bill,
                     std::function<void(std::optional<stretch_table>)> done) override;
-  void deliveries_of(match_id match, std::function<void(std::optional<delivery_totals>)> done) override;
+  void deliveries_of(match_id match, bill_id bill,
+                     std::function<void(std::optional<delivery_totals>)> done) override;
   void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                    std::function<void(std::optional<session_page>)> done) override;
   void audience_of(match_id match, bill_id bill, const audience_query& query, std::uint64_t cursor,

@@ -57,12 +57,21 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
   [[nodiscard]] wire::batch closing_batch() const {
     wire::batch batch;
     batch.set_match(match_);
+    batch.set_with_deliveries(counted_.bill.with_deliveries);
     pack_mark(*batch.mutable_records(), bill_mark{.closed = true});
     return batch;
   }
 
   void read(const progress& at) {
     read_export_page(quorum_, at.shard + 1, closing_batch(), *at.cursor, then(&bill_writer::copy_page, at));
+  }
+
+  static std::vector<run> copy(const std::vector<impression_run>& runs, progress& at) {
+    std::vector<run> copied;
+    for (const auto& [first, last, sponsor] : runs) {
+      at.impressions += copied.emplace_back(run{first, last, 0, sponsor}).length();
+    }
+    return copied;
   }
 
   void copy_page(progress at, const std::optional<session_page>& page) {
@@ -74,12 +83,12 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
     batch.set_match(match_);
     batch.set_flush(wire::flush_now);
     for (const session_runs& each : page->sessions) {
-      billed_runs billed{.bill = counted_.bill.number};
-      for (const auto& [first, last, sponsor] : each.runs) {
-        const std::uint64_t length = billed.runs.emplace_back(run{first, last, 0, sponsor}).length();
-        counted_.by_sponsor.resize(std::max<std::size_t>(counted_.by_sponsor.size(), sponsor + 1));
-        counted_.by_sponsor[sponsor] += length;
-        at.impressions += length;
+      billed_runs billed{counted_.bill.number, copy(each.runs, at), copy(each.delivered, at),
+                         copy(each.redirected, at)};
+      for (const run& acknowledged : billed.runs) {
+        counted_.by_sponsor.resize(
+            std::max<std::size_t>(counted_.by_sponsor.size(), acknowledged.sponsor + 1));
+        counted_.by_sponsor[acknowledged.sponsor] += acknowledged.length();
       }
       pack(*batch.mutable_records(), session_key::of(each.session),
            record{.control = control_ref({.billed = std::move(billed)})});
@@ -110,7 +119,8 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
   }
 
   void count_deliveries() {
-    survey_deliveries(quorum_, counted_.bill.shards, match_, as_of_ms_, then(&bill_writer::finish));
+    survey_deliveries(quorum_, counted_.bill.shards, match_, counted_.bill, as_of_ms_,
+                      then(&bill_writer::finish));
   }
 
   void finish(const std::optional<delivery_totals>& deliveries) {

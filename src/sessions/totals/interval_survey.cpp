@@ -14,8 +14,10 @@ constexpr std::uint32_t max_stretches = 1 << 16;
 
 std::uint64_t total_in(const wire::answer& answer) {
   std::uint64_t total = 0;
-  for (const auto& [stretch, counts] : answer.stretches()) {
-    total = std::accumulate(counts.by_sponsor().begin(), counts.by_sponsor().end(), total);
+  for (const auto* table : {&answer.stretches(), &answer.redirected()}) {
+    for (const auto& [stretch, counts] : *table) {
+      total = std::accumulate(counts.by_sponsor().begin(), counts.by_sponsor().end(), total);
+    }
   }
   return total;
 }
@@ -30,10 +32,12 @@ struct page_answers {
   bool complete = false;  // `best` is
   bool all_alike = true;
   bool deliveries_unstored = false;
+  std::uint32_t unstored_viewers = 0;
 
   void add(const wire::answer& answer) {
     const bool gathered = !answer.has_as_of_ms() || answer.as_of_ms() >= since_ms;
     deliveries_unstored |= answer.deliveries_unstored();
+    unstored_viewers = std::max(unstored_viewers, answer.unstored_viewers());
     all_alike &= !any || answer.digest() == best.digest();
     if (!std::exchange(any, true) ||
         std::pair(gathered, total_in(answer)) > std::pair(complete, total_in(best))) {
@@ -43,8 +47,8 @@ struct page_answers {
   }
 };
 
-/// The counts, and whether any replica marks deliveries as unstored.
-using survey_callback = std::function<void(std::optional<stretch_table>, bool)>;
+/// A survey of impressions fills only `stretches`.
+using survey_callback = std::function<void(std::optional<delivery_totals>)>;
 
 struct survey : std::enable_shared_from_this<survey> {
   survey(quorum_client& client, std::size_t shards, wire::batch question, millis date_ms,
@@ -77,21 +81,24 @@ struct survey : std::enable_shared_from_this<survey> {
     if (!done) {
       return;
     }
-    add(heard.best);
-    deliveries_unstored |= heard.deliveries_unstored;
+    add(heard.best.stretches(), found.stretches);
+    add(heard.best.redirected(), found.redirected_stretches);
+    found.incomplete |= heard.deliveries_unstored;
+    found.missing_viewer_s += heard.first_bucket == 0 ? heard.unstored_viewers * max_unstored_s : 0;
     if (const std::uint32_t next = heard.best.end_bucket();
         read && next > heard.first_bucket && next < bucket_count) {
       query_page(shard, next);
     } else if (!read || ++answered == shard_count) {
-      std::exchange(done, nullptr)(read ? std::optional(std::move(table)) : std::nullopt,
-                                   deliveries_unstored);
+      found.by_sponsor = sum_of(found.stretches);
+      found.redirected = sum_of(found.redirected_stretches);
+      std::exchange(done, nullptr)(read ? std::optional(std::move(found)) : std::nullopt);
     } else if (next_shard < shard_count) {
       query_next();
     }
   }
 
-  void add(const wire::answer& answer) {
-    for (const auto& [stretch, counts] : answer.stretches()) {
+  static void add(const google::protobuf::Map<std::uint32_t, wire::counts>& given, stretch_table& table) {
+    for (const auto& [stretch, counts] : given) {
       if (stretch < max_stretches) {
         table.resize(std::max<std::size_t>(table.size(), stretch + 1));
         std::vector<std::uint64_t>& sums = table[stretch];
@@ -108,8 +115,7 @@ struct survey : std::enable_shared_from_this<survey> {
   survey_callback done;
   shard_id next_shard = 0;
   std::size_t answered = 0;
-  stretch_table table;
-  bool deliveries_unstored = false;
+  delivery_totals found;
 };
 
 }  // namespace
@@ -130,21 +136,19 @@ void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id m
   batch.set_bill(bill);
   batch.set_query(wire::stretch_counts);
   std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms,
-                           [done = std::move(done)](std::optional<stretch_table> table, bool /*unstored*/) {
-                             done(std::move(table));
+                           [done = std::move(done)](const std::optional<delivery_totals>& found) {
+                             done(found ? std::optional(found->stretches) : std::nullopt);
                            })
       ->start();
 }
 
-void survey_deliveries(quorum_client& quorum, std::size_t shard_count, match_id match, millis as_of_ms,
-                       std::function<void(std::optional<delivery_totals>)> done) {
+void survey_deliveries(quorum_client& quorum, std::size_t shard_count, match_id match, bill_id bill,
+                       millis as_of_ms, std::function<void(std::optional<delivery_totals>)> done) {
   wire::batch batch;
   batch.set_match(match);
   batch.set_query(wire::delivery_counts);
-  const auto finish = [done = std::move(done)](const std::optional<stretch_table>& table, bool unstored) {
-    done(table ? std::optional(delivery_totals{sum_of(*table), unstored}) : std::nullopt);
-  };
-  std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms, finish)->start();
+  batch.set_bill(bill.with_deliveries ? bill.number : 0);
+  std::make_shared<survey>(quorum, shard_count, std::move(batch), as_of_ms, std::move(done))->start();
 }
 
 }  // namespace touchline::sessions

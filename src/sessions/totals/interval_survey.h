@@ -13,7 +13,7 @@ namespace touchline::sessions {
 /// that was confirmed before `as_of_ms`, a date of the totals. A bill needs none.
 void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
                       millis as_of_ms, std::function<void(std::optional<stretch_table>)> done);
-void survey_deliveries(quorum_client& quorum, std::size_t shard_count, match_id match, millis as_of_ms,
-                       std::function<void(std::optional<delivery_totals>)> done);
+void survey_deliveries(quorum_client& quorum, std::size_t shard_count, match_id match, bill_id bill,
+                       millis as_of_ms, std::function<void(std::optional<delivery_totals>)> done);
 
 }  // namespace touchline::sessions

@@ -156,7 +156,10 @@ std::optional<totals> monotonic_totals::totals_of(match_id match, millis now_ms)
                   now_ms,
                   true,
                   {bill.number(), bill.shards()},
-                  {{bill.delivered().begin(), bill.delivered().end()}, bill.delivered_incomplete()}};
+                  {{bill.delivered().begin(), bill.delivered().end()},
+                   bill.delivered_incomplete(),
+                   {bill.redirected().begin(), bill.redirected().end()},
+                   bill.missing_viewer_s()}};
   }
   if (dropped(match) || now_ms - as_of_ms(match) > max_age_ms) {
     return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "sessions/model/counting.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/totals/paged_query.h"
 
@@ -10,17 +11,22 @@ namespace {
 
 /// The union of what the shard's replicas have sent.
 void add_sessions(const shard_answers& part, session_page& page) {
-  std::map<session_id, run_list> runs;
+  std::map<session_id, record> records;
   for (const wire::answer& answer : part.answers) {
     for (record_reader reader(answer.records()); reader.next();) {
       if (part.covers(reader.key())) {
-        run_list& held = runs[{part.shard, reader.key().high, reader.key().low}];
-        held = united(held, reader.value().runs);
+        record& held = records[{part.shard, reader.key().high, reader.key().low}];
+        held.runs = united(held.runs, reader.value().runs);
+        if (!reader.value().control.empty()) {
+          held.control = control_ref(merged(*held.control, *reader.value().control));
+        }
       }
     }
   }
-  for (const auto& [session, held] : runs) {
-    page.sessions.push_back({session, runs_by_sponsor(held)});
+  for (const auto& [session, held] : records) {
+    const counted_deliveries added = counted_by_delivery(held, held.control->billed.bill);
+    page.sessions.push_back({session, runs_by_sponsor(held.runs), runs_by_sponsor(added.delivered),
+                             runs_by_sponsor(added.redirected)});
   }
 }
 

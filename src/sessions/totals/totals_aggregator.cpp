@@ -57,6 +57,9 @@ void totals_aggregator::set_final(match_id match, const sessions::totals& stored
   row.mutable_bill()->mutable_delivered()->Assign(stored.delivered.by_sponsor.begin(),
                                                   stored.delivered.by_sponsor.end());
   row.mutable_bill()->set_delivered_incomplete(stored.delivered.incomplete);
+  row.mutable_bill()->mutable_redirected()->Assign(stored.delivered.redirected.begin(),
+                                                   stored.delivered.redirected.end());
+  row.mutable_bill()->set_missing_viewer_s(stored.delivered.missing_viewer_s);
   fix(match, std::move(row), now_ms);
 }
 

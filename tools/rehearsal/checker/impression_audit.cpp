@@ -65,6 +65,9 @@ bool read_totals(std::string_view body, totals_reading& reading) try {
   response.value("ads", util::json::object()).get_to(reading.ads);
   if (const util::json delivered = response.value("delivered", util::json()); !delivered.is_null()) {
     reading.delivered = delivered.at("total").get<std::uint64_t>();
+    if (const util::json redirected = response.value("redirected", util::json()); !redirected.is_null()) {
+      *reading.delivered += redirected.at("total").get<std::uint64_t>();
+    }
   }
   return true;
 } catch (const util::json::exception&) {

@@ -41,7 +41,7 @@ struct origin_services {
   std::function<refusal()> check_wrapping_keys = [] { return refusal{}; };
   key_supplier* content_keys = nullptr;
   offload ad_encoder;
-  std::function<packages::delivery_so_far(match_id)> delivery = [](match_id) {
+  std::function<packages::delivery_so_far(const model::match_info&)> delivery = [](const model::match_info&) {
     return packages::delivery_so_far{};
   };
   std::function<double()> busy_share = [] { return 0.0; };  // as in core_usage.h

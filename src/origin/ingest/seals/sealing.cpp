@@ -133,7 +133,8 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
     }
     transaction work = seal_next(
         match, head,
-        {segment, cluster_time_ms(), signature(), formats, context().services.delivery(match.id())}, applied);
+        {segment, cluster_time_ms(), signature(), formats, context().services.delivery(match.video().info())},
+        applied);
     if (no_new_events) {
       work.conditions.push_back(*no_new_events);
     }
