@@ -390,16 +390,8 @@ int seeds_with_a_repeated_start(std::uint64_t first_seed, std::uint64_t last_see
   return repeated;
 }
 
-TEST(two_edges_of_a_viewer, seldom_store_at_one_moment_and_so_seldom_repeat_a_beacon) {
-  EXPECT_LE(seeds_with_a_repeated_start(1, 60), 15);  // most of them, if edges keep one phase
-}
-
-TEST(two_edges_of_a_viewer, known_issue_both_send_a_beacon_if_they_store_within_a_round_trip) {
-  int repeated = 0;
-  for (std::uint64_t seed = 1; seed <= 200 && repeated == 0; ++seed) {
-    repeated = seeds_with_a_repeated_start(seed, seed);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated, 0), "");
+TEST(two_edges_of_a_viewer, that_store_one_segment_together_send_its_beacon_once) {
+  EXPECT_EQ(seeds_with_a_repeated_start(1, 60), 0);
 }
 
 /// The break has room for one ad, and begins about 6 s after the answer.

@@ -1,6 +1,8 @@
 // Several viewer loops on one control half. The seeded simulation checks the promises with them too.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "model/ad_play.h"
 #include "sessions/sessions.pb.h"
 #include "sessions/sim_cluster.h"
 
@@ -110,6 +112,32 @@ TEST(ViewerLoops, AReceiptThatIsPostedElsewhereRidesInTheRoundOfItsOwnLoop) {
   edge.world.run_for(2000);
   EXPECT_EQ(confirmed, edge.viewers.size());
   EXPECT_EQ(written_alone, 0);
+}
+
+/// With all five replicas, one of two claims has the votes of three. With four, they can tie.
+TEST(ViewerLoops, AtTwoEdgesNeverBothLeaveABeaconAndBothTakeItOnlyIfAReplicaIsSilent) {
+  edge_of_loops edge(1);
+  edge.world.network.jitter_ms = 40;
+  const auto repeats = [&edge](std::size_t from, std::size_t to) {
+    int repeated = 0;
+    for (const auto& [session, lease] : std::span(edge.viewers).subspan(from, to - from)) {
+      const ad_play play{.first = 5, .length = {.slots = 8}};
+      edge.store_of(session).note_delivery(session.match, session.session, play.receipt_for(5));
+      edge.world.run_for(2000);
+      std::size_t taken = 0;
+      for (const node_id at : {edge.home, edge.other}) {
+        edge.cluster[at].edge->take_ad_events(session.match, session.session, {5, 12},
+                                              [&taken](const auto& events) { taken += events.size(); });
+      }
+      edge.world.run_for(3000);
+      EXPECT_GE(taken, 1);
+      repeated += taken > 1 ? 1 : 0;
+    }
+    return repeated;
+  };
+  EXPECT_EQ(repeats(0, 30), 0);
+  edge.world.cut({edge.cluster.map().shards(0).replicas(4)}, {edge.home, edge.other});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats(30, 60), 0), "");
 }
 
 /// The first may have shown the house's ads without a ballot, so the second must give it notice.

@@ -12,31 +12,36 @@ namespace {
 
 /// Nobody waits for beacons, and there may be no later delivery to ask again.
 constexpr millis beacon_read_timeout_ms = 5000;
+/// Time for a routine request to pass the gateways.
+constexpr millis claim_votes_within_ms = 1000;
+
+}  // namespace
 
 /// Of one session in one break, from all the replicas that have answered.
-struct break_so_far {
+struct beacon_turns::break_so_far {
   run_list received;
   segment_ranges reported;
 
-  /// Adds each event's play, up to the event, to `reported`. A whole break then takes one range.
-  std::vector<impression> take_events() {
-    std::vector<impression> due;
+  /// An event's claim reaches back to the event before, so a whole break takes one range. It must not hold
+  /// that event, whose own claim may still be on its way.
+  std::vector<due_event> take_events() {
+    std::vector<due_event> due;
     for (std::size_t index = 0; index < received.size(); ++index) {
       if (!ad_play::of(received[index].start())) {
         continue;  // the edge that gave an earlier release's receipt sent its beacons
       }
+      segment_number from = received[index].first;
       for (const run& event : counted(std::span(received).first(index + 1), index)) {
         if (!covers(reported, {&event, 1})) {
-          due.push_back(event.start());
-          add_ranges(reported, {{received[index].first, event.last}});
+          due.push_back({event.start(), {from, event.last}});
+          add_ranges(reported, {due.back().claimed});
         }
+        from = event.last + 1;
       }
     }
     return due;
   }
 };
-
-}  // namespace
 
 void beacon_turns::take(match_id match, session_id session, segment_range of_break, ad_events_callback done) {
   gathered_[{session.shard, match, of_break.first, of_break.last}].push_back({session, std::move(done)});
@@ -68,25 +73,66 @@ void beacon_turns::read(const destination& from, std::vector<asker> askers) {
     }
   };
   const auto hand_out = [this, from, found, askers = std::move(askers)](bool answered) {
-    wire::batch taken;
-    taken.set_match(from.match);
-    taken.set_flush(wire::flush_soon);
+    std::vector<claimant> claimants;
     for (const asker& each : askers) {
-      break_so_far& known = (*found)[session_key::of(each.session)];
-      const std::vector<impression> due = answered ? known.take_events() : std::vector<impression>();
-      if (!due.empty()) {
-        pack(*taken.mutable_records(), session_key::of(each.session),
-             record{.control = control_ref({.reported = known.reported})});
+      std::vector<due_event> due =
+          answered ? (*found)[session_key::of(each.session)].take_events() : std::vector<due_event>();
+      if (due.empty()) {
+        each.done({});
+      } else {
+        claimants.push_back({each, std::move(due)});
       }
-      each.done(due);
     }
-    if (!taken.records().empty()) {
-      quorum_.call(from.shard, std::move(taken), {.on_stored = [](bool /*stored*/) {}, .can_wait = true});
+    if (!claimants.empty()) {
+      claim(from, std::move(claimants));
     }
   };
-  quorum_.call(
+  control_.call(
       from.shard, std::move(batch),
       {.on_answer = learn, .on_read = hand_out, .timeout_ms = beacon_read_timeout_ms, .can_wait = true});
+}
+
+/// It is not sent again, since a replica would take the second copy for a rival's.
+void beacon_turns::claim(const destination& from, std::vector<claimant> claimants) {
+  wire::batch batch;
+  batch.set_match(from.match);
+  batch.set_query(wire::beacon_claim);
+  for (const claimant& each : claimants) {
+    session_control written;
+    for (const due_event& due : each.due) {
+      add_ranges(written.reported, {due.claimed});
+    }
+    pack(*batch.mutable_records(), session_key::of(each.of.session), record{.control = control_ref(written)});
+  }
+  const auto open = std::make_shared<std::vector<claimant>>(std::move(claimants));
+  const auto count_votes = [open](const wire::answer& answer) {
+    absl::flat_hash_map<session_key, control_ref> before;
+    for (record_reader reader(answer.records()); reader.next();) {
+      before[reader.key()] = reader.value().control;
+    }
+    for (claimant& each : *open) {
+      for (due_event& due : each.due) {
+        const run event = run::of(due.event);
+        due.rival_votes += covers(before[session_key::of(each.of.session)]->reported, {&event, 1}) ? 1 : 0;
+      }
+    }
+  };
+  const auto hand_out = [open, members = control_.member_count(from.shard)](bool /*all_answered*/) {
+    for (const claimant& each : *open) {
+      std::vector<impression> won;
+      for (const due_event& due : each.due) {
+        if (2 * due.rival_votes <= members) {
+          won.push_back(due.event);
+        }
+      }
+      each.of.done(won);
+    }
+  };
+  control_.call(from.shard, std::move(batch),
+                {.on_answer = count_votes,
+                 .on_all_answered = hand_out,
+                 .all_answer_ms = claim_votes_within_ms,
+                 .can_wait = true});
 }
 
 }  // namespace touchline::sessions

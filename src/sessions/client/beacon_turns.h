@@ -1,21 +1,23 @@
 // Finds the ad events whose beacons are due: those that a session's stored set counts, by receipt or by
 // delivery, and that no edge has reported yet.
 //
-// The edge that takes them writes that to the record. Two edges that read within one round trip both take
-// them, and one that dies before it has read leaves them to the session's next edge.
+// An edge reads which are due, and then *claims* them by writing that they are reported. Each replica says
+// whether it had that already, and the edge leaves to its rival any that most of them had. Two edges both
+// take one only if silent replicas leave the vote open. One that dies before its claim leaves them to the
+// session's next edge.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "sessions/client/quorum_client.h"
+#include "sessions/client/control_link.h"
 #include "sessions/session_store.h"
 
 namespace touchline::sessions {
 
 class beacon_turns {
  public:
-  beacon_turns(util::scheduler& clock, quorum_caller& quorum) : quorum_(quorum), send_timer_(clock) {}
+  beacon_turns(util::scheduler& clock, control_link& control) : control_(control), send_timer_(clock) {}
 
   /// As session_store::take_ad_events. Those that are asked for together share their calls.
   void take(match_id match, session_id session, segment_range of_break, ad_events_callback done);
@@ -33,9 +35,21 @@ class beacon_turns {
     auto operator<=>(const destination&) const = default;
   };
 
-  void read(const destination& from, std::vector<asker> askers);
+  struct due_event {
+    impression event;
+    segment_range claimed;
+    std::size_t rival_votes = 0;
+  };
+  struct claimant {
+    asker of;
+    std::vector<due_event> due;
+  };
+  struct break_so_far;
 
-  quorum_caller& quorum_;
+  void read(const destination& from, std::vector<asker> askers);
+  void claim(const destination& from, std::vector<claimant> claimants);
+
+  control_link& control_;
   std::map<destination, std::vector<asker>> gathered_;
   util::timer send_timer_;
 };

@@ -24,6 +24,7 @@ void control_link::call(shard_id shard, wire::batch batch, call_handlers handler
                      .shard = shard,
                      .batch = std::move(batch),
                      .ends_ms = clock_.now_ms() + handlers.timeout_ms,
+                     .all_answer_ms = handlers.all_answer_ms,
                      .pace = handlers.pace,
                      .can_wait = handlers.can_wait,
                      .wants_answers = handlers.on_answer != nullptr};
@@ -83,6 +84,11 @@ bool control_link::silent(shard_id shard) const {
     }
   }
   return !is_read_quorum(*entry, in_reach);
+}
+
+std::size_t control_link::member_count(shard_id shard) const {
+  const cluster::shard_entry* entry = shards_.find(shard);
+  return entry != nullptr ? members_of(*entry).size() : 0;
 }
 
 bool control_link::is_near(shard_id shard) const {

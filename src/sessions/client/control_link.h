@@ -38,6 +38,7 @@ class control_link final : public quorum_caller {
 
   /// So many of its members have been silent for so long that the rest are no read quorum.
   [[nodiscard]] bool silent(shard_id shard) const;
+  [[nodiscard]] std::size_t member_count(shard_id shard) const;
   /// Its members get this machine's keepalives, so routine calls to it cost no request.
   [[nodiscard]] bool is_near(shard_id shard) const;
   /// As rpc_channel::unanswered_ms, by the control loop's last word.

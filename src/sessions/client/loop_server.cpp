@@ -70,6 +70,7 @@ bool loop_server::spend_on_haste() {
 
 void loop_server::send(posted_call posted) {
   call_handlers handlers{.timeout_ms = posted.ends_ms - clock_.now_ms(),
+                         .all_answer_ms = posted.all_answer_ms,
                          .pace = posted.can_wait && !spend_on_haste() ? wire::routine : posted.pace};
   const auto& back = posted.from;
   const std::uint64_t id = posted.id;

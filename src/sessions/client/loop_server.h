@@ -31,6 +31,7 @@ struct posted_call {
   shard_id shard = 0;
   wire::batch batch;
   millis ends_ms = 0;
+  millis all_answer_ms = 0;
   wire::pace pace = wire::at_once;
   bool can_wait = false;
   bool wants_answers = false;

@@ -49,7 +49,7 @@ void quorum_client::attempt(call_ref call) {
                          [this, call](node_id from, const wire::reply& reply) { take(call, from, reply); });
   call->flushes.emplace(clock_, channel_, call->request.shard(), *entry, call->request.pace(),
                         [call] { finish(call->handlers.on_stored, true); });
-  call->retry_ms = clock_.now_ms() + retry_after_ms;
+  call->attempted_ms = clock_.now_ms();
   call->sent.clear();
   call->answered.clear();
   call->stored.clear();
@@ -121,7 +121,9 @@ void quorum_client::retry(open_call& call) {
       channel_.send(member, call.request);
     }
   }
-  finish(call.handlers.on_all_answered, false);
+  if (clock_.now_ms() - call.attempted_ms >= call.handlers.all_answer_ms) {
+    finish(call.handlers.on_all_answered, false);
+  }
 }
 
 bool quorum_client::is_outdated(const open_call& call) const {
@@ -143,7 +145,7 @@ void quorum_client::sweep() {
     // Replicas that have answered under the old entry will not say that there is a newer one.
     if (!call->reply_to || is_outdated(*call)) {
       attempt(call);
-    } else if (now_ms >= call->retry_ms) {
+    } else if (now_ms - call->attempted_ms >= retry_after_ms) {
       retry(*call);
     }
     call = call->handlers.finished() ? calls_.erase(call) : std::next(call);

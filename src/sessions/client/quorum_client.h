@@ -25,12 +25,13 @@ struct call_handlers {
   std::function<bool()> has_read_enough;
   /// Once. True means that the records are confirmed.
   std::function<void(bool)> on_stored;
-  /// Once. False means that a member had not answered within 200 ms.
+  /// Once. False means that a member had not answered within `all_answer_ms`.
   std::function<void(bool)> on_all_answered;
   /// For a reservation: a replica has refused it before a majority granted it. That ends the call.
   std::function<void(const wire::conflict&)> on_conflict;
   /// Those that have not run by then are told false. This suits a request that somebody waits for.
   millis timeout_ms = 1500;
+  millis all_answer_ms = 200;
   wire::pace pace = wire::at_once;
   /// For a viewer loop's call: it has that pace only within the machine's budget, and is routine beyond it.
   bool can_wait = false;
@@ -77,7 +78,7 @@ class quorum_client : public quorum_caller {
     std::optional<rpc_channel::address> reply_to;
     std::optional<flush_quorum> flushes;
     std::map<node_id, sent_copy> sent;
-    millis retry_ms = 0;
+    millis attempted_ms = 0;
     node_set answered;
     node_set stored;
   };

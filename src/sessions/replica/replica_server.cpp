@@ -241,6 +241,9 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   if (batch.from_viewers() && !counts) {
     return;  // it may have missed an end, and repair brings whatever the others take
   }
+  if (batch.query() == wire::beacon_claim) {
+    answer.set_records(partitions_.open(name)->pack_breaks(batch));
+  }
   if (!partitions_.merge(name, batch.records(),
                          {.answer = wants_updates ? &answer : nullptr,
                           .from_viewers = batch.from_viewers(),
