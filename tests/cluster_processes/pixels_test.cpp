@@ -99,9 +99,9 @@ TEST_F(delivered_pixels, are_on_the_bill_of_a_match_that_bills_them) {
   const auto has_both = [&](const std::string& by) {
     const std::string bill =
         run_program({"impressions", "--cluster", cluster.dir(), "--format", "bill", "--by", by}).output;
-    return ::testing::Value(bill, ::testing::ContainsRegex(
-                                      "final,basis\r\n[^\n]*aurora,1,final,[^,]*,false,acknowledged\r\n"
-                                      "[^\n]*aurora,2,final,[^,]*,false,delivered\r\n"));
+    return ::testing::Value(
+        bill, ::testing::ContainsRegex("final,basis\r\n[^\n]*aurora,1,final,[^,]*,false,acknowledged\r\n"
+                                       "[^\n]*aurora,2,final,[^,]*,false,delivered\r\n"));
   };
   for (const char* by : {"sponsor", "stretch", "session"}) {
     EXPECT_TRUE(eventually([&] { return has_both(by); })) << by;

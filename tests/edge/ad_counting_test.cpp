@@ -285,6 +285,7 @@ TEST_F(served_break, each_goes_once_for_a_player_behind_a_balancer) {
 }
 
 TEST_F(served_break, the_next_edge_sends_those_that_a_dead_one_had_yet_to) {
+  cluster.world.run_for(ad_segments * segment_period_ms);
   play_all(0, {0, 1, 2});
   ASSERT_THAT(beacons, ::testing::IsEmpty());
   cluster.silence(0);
@@ -328,14 +329,14 @@ TEST_F(served_break, an_edge_that_is_told_to_stop_leaves_no_beacon_unsent_and_no
 
 TEST_F(served_break, an_edge_that_fails_between_two_segments_voids_nothing_of_a_stock_players_ad) {
   play_all(0, {0, 1, 2}, false);
-  cluster.world.run_for(300);
   cluster.silence(0);
   play_all(1, {3, 4, 5, 6, 7}, false);
   EXPECT_EQ(events_reported(), every_event());
 }
 
 TEST_F(served_break, known_issue_one_that_fails_just_after_a_segment_voids_the_rest) {
-  play_all(0, {0, 1, 2}, false);
+  play_all(0, {0, 1}, false);
+  play(0, 2, false);
   cluster.silence(0);
   play_all(1, {3, 4, 5, 6, 7}, false);
   const std::multiset<std::string> events = events_reported();

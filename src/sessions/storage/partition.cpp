@@ -86,7 +86,8 @@ std::optional<segment_number> refusal_of(const run_list& given, const record& he
 }
 
 /// Fresh deliveries are refused where fresh acknowledgements would be.
-control_ref admitted_part(const control_ref& given, const record& held, bool receipts_closed, wire::answer& answer) {
+control_ref admitted_part(const control_ref& given, const record& held, bool receipts_closed,
+                          wire::answer& answer) {
   const segment_number from = receipts_closed ? 0 : held.control.ended_from();
   if (given->delivered.empty() || given->delivered.back().last < from) {
     return given;
@@ -174,9 +175,9 @@ bool partition::merge(std::string_view records, const merge_options& options) {
       continue;
     }
     record& held = found->second;
-    learned |=
-        merge_control(reader.key(), held.control,
-                      options.from_viewers ? admitted_part(given.control, held, closed, *options.answer) : given.control);
+    learned |= merge_control(
+        reader.key(), held.control,
+        options.from_viewers ? admitted_part(given.control, held, closed, *options.answer) : given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
     const auto refused_from =
         options.from_viewers ? refusal_of(given.runs, held, closed, billed) : std::nullopt;

@@ -30,7 +30,8 @@ constexpr millis quiet_after_ms = 10'000;
 
 /// What was refused stays out of the log, or a restart would take it.
 std::string log_row(const partition& merged, std::string_view records, const merge_options& options) {
-  const bool refused = options.from_viewers && (options.answer->deliveries_refused() || has_refusal(*options.answer));
+  const bool refused =
+      options.from_viewers && (options.answer->deliveries_refused() || has_refusal(*options.answer));
   return refused ? merged.pack_named(records) : std::string(records);
 }
 
