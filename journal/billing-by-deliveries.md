@@ -14,6 +14,8 @@ so a killed one lost 90 of 1,350 and the rest of every ad that it was playing. O
 
 Only the last was built. We had [rejected writing sooner](bugs/delivered-falls-short.md) for that very cost, when the figure was no part of a bill. A segment is still on only one basis at any reading.
 
+With 48 simulated edges that each had viewers of ten shards from anywhere, deliveries raised an edge's messages from 118 a second to 129. A first try read 181, because no lease held the mark, so each batch set and cleared its own.
+
 Edges used to write at random phases, so that a viewer's two edges would not both find its beacons unsent. Waves would undo that, so the reading of beacons has kept the random phase, and its period of 5 s.
 
 ## Saying how much is missing

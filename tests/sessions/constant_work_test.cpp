@@ -123,6 +123,7 @@ class watched_network {
   // A second, at each edge.
   double joins = 0;
   double changes = 0;
+  double deliveries = 0;
 
  private:
   struct viewer {
@@ -176,6 +177,11 @@ class watched_network {
       }
       at_random(joins, [this, edge] { join(edge); });
       at_random(changes, [this, edge] { change(edge); });
+      at_random(deliveries, [this, edge, segment] {
+        const viewer& served = viewers_[edge][world.random() % viewers_[edge].size()];
+        cluster[edge].edge->note_fetch(served.lease);
+        cluster[edge].edge->note_delivery(1, served.session.session, {segment, 0});
+      });
       if (churning && !kept_[edge].empty()) {
         add_viewer(edge, kept_[edge][world.random() % kept_[edge].size()], false);
       }
@@ -283,6 +289,19 @@ TEST(ConstantWork, ChangesOfPreferencesRideOnKeepalivesOnceTheyAreMany) {
   EXPECT_LE(goal.messages, 1.6 * calm.messages);
   EXPECT_EQ(goal.failed_calls, 0);
   EXPECT_LT(goal.call_ms(99), 800);
+}
+
+TEST(ConstantWork, DeliveriesShareTheRoundsEnvelopesWithStrangersToo) {
+  watched_network net(8, 6);
+  net.scatter_anywhere(10);
+  net.world.run_for(1000);
+  const edge_work without = net.measure(3);
+  net.cluster.counts_deliveries = true;
+  net.deliveries = 100;
+  net.world.run_for(1000);
+  const edge_work with = net.measure(3);
+  EXPECT_LE(with.messages, 1.25 * without.messages);
+  RecordProperty("messages", fmt::format("{:.0f} {:.0f}", without.messages, with.messages));
 }
 
 TEST(ConstantWork, ASurgeOfJoinsSharesTheGatewaysEnvelopes) {
