@@ -27,6 +27,18 @@ Each row after the first is one change by itself. No call failed. The rows for j
 
 So a surge costs less than half of the messages, and each join takes about 200 ms longer. At a few joins a second nothing is gained, since the two further hops cost what the sharing saves. **A surge still misses the goal** of 1.5 times the calm.
 
+## On 150 real edges
+
+These are single runs with 1,200 viewers an edge. The second had other changes too, and slower processors, and only the first counted messages to the node itself.
+
+| | Before | After |
+|---|---|---|
+| The ledger's messages a second: calm, after a goal, and in the first joins | 136, 246, 280 | 110, 118, 135 |
+| A join: typical and slowest 1%, ms | 122, 288 | 275, 613 |
+
+So a goal and a surge now add little. But **the calm misses its goal,** with 206 messages in all against 150, and its 110 are over three times what the simulation has with rounds alone.
+We have not traced that. By the table above, the few joins and changes of each calm second could explain it, since they are too few to share envelopes.
+
 ## Why joins are not constant
 
 A player gives a join one second. A join crosses eight hops, and an edge has about twelve busy pairs of peers on them, so the messages are about 12 over the spacing, and the wait about four spacings.
