@@ -23,4 +23,5 @@ It still refuses video after 3 s without word from the origins, as a blackout ma
 | Playlists answered then, with 200 and with 503 | 20 and 50, 0 and 41 | 68 and 1, 167 and 0 |
 
 **That was not the whole cure.** Everyone now kept a connection, and so everyone caught up at once. That offered 2,000 packets a second to hosts that pass 1,800, and the storm began after the cut, where it had begun during it.
-Viewers were still late 16 s later. [The door's entry](door.md) has the rest.
+Viewers were on time after 20 and 23 s in two builds, against 25. Real processes, on a busy machine, were late for 10 to 20 s, as they had been.
+With the send window open while the door is tight, the simulation had 18,143 late segments, and with half the door's budget as well 14,626, against about 24,000. Neither was on time within 16 s, so neither was kept. [The door's entry](door.md) has the rest.
