@@ -41,4 +41,16 @@ The rate is just above what the full size needs, since keeping viewers away from
 
 - There is no level for a lower rendition. `rendition_cap` still lowers everyone's by feedback, and `adaptive_limit`, the five needs and the three plans for joins remain.
 - **No witness of the link was removed.** The shipped scenarios of full links state no rate, and nor do the testers' stories of real video, one of which only download times can pass. Each removal needs those to be played on quiet cores.
-- `squeeze` still makes most of what would fit late. One run on a busy machine admitted 5,938 of 6,000 and had 72,259 late, and `squeeze-cdn` admitted all and had 5,241. The load generator lagged by up to 0.9 s, so these say little.
+
+## On real processes
+
+Each scenario was played once, with one thread an edge, on a machine that was also compiling. The last three ran at the same time, and no earlier build was played beside them. So they show only that the goals are not met.
+
+| Scenario | Admitted | Late | Goal |
+|---|---|---|---|
+| `big-site-lost` | 28,466 of 40,000 | 0 | All admitted. Earlier builds admitted 30,300 to 37,200 on quiet cores, and the difference was not traced. |
+| `squeeze` | 5,978 of 6,000 | 71,215 | None late of those who have watched longest and fit. The report does not count them apart. |
+| `squeeze-cdn` | 6,000 | 4,146 | The same |
+| `full-network` | 3,115, where 4,215 fill the link | 1 | None late |
+
+Twenty-three of the model testers' stories of crowds and full links were played again, and all were right. One of them, in which two of six full sites are lost, had been late in two runs of three. Its longest wait was 2,105 ms, in one run.
