@@ -47,6 +47,25 @@ Nine edges were each held to a third of a core by a cgroup, with 13,500 viewers,
 | Code | Plain | Late | Viewers admitted | The verdict came after |
 |---|---|---|---|---|
 | 0.7.0, three runs on quiet cores | 10,180; 3,688; 14,597 | 0 in the two that we have | | |
-| With verdicts | 1 | 23 | 13,500 | Under 2.7 s |
+| With verdicts, and no rule on lost processor time | 1 | 23 | 13,500 | Under 2.7 s |
+| The final rules | 315 | 0 | 13,500 | Not read |
+| The same, with 50% lost for 20 s | 57 | 0 | 13,500 | Not read |
 
 The 23 were viewers who had been given a place elsewhere, but were to be served one more segment first. A starved edge now redirects them at once.
+
+These are single runs. In the last two, nearly all the plain segments came within 4 s of the fault, no bystander was hurt, and 53 and 24 attempts to join were refused.
+
+## When nobody shares a combination
+
+The same nine edges played 7,900 viewers with 100,000 combinations, at a cost of 1,000. The goal was under 0.1% plain, and it is missed. The machine was busy, and each edge's slowdown was about 5.
+
+| Tried | Peak viewers | Plain, of about 160,000 |
+|---|---|---|
+| Admission does not count compositing | 7,900 | 14,910 |
+| It counts compositing's elapsed time, with what was given up | 7,883 | 6,606 |
+| An edge also makes ahead the stock players' composites that it owns | 7,900 | 6,970 |
+
+Neither change is in the product, whose admission counts compositing's processor time. In a simulated edge the first gave 3 plain segments among 933 viewers. On real edges it stopped joins near 760 viewers, and opened again
+when a third of them chose alike, so the plain came when they scattered. The steady rest, about 2%, matched the refusals of old segments, which stock players ask for. The second change was aimed at those, and the build that had it failed two simulations of starved edges.
+
+With overlays in the picture in 50 languages, one segment needed 102 new bands, and 3,044 segments were plain among 3,600 viewers. Bands would have to be drawn before their segment comes.
