@@ -184,13 +184,13 @@ int run(const status_options& options) {
   if (options.machines) {
     status.update(ctl::read_promptly(ctl::origins_of(cluster), "/v1/status/machines"));
   }
-  const ctl::table rows = options.machines ? ctl::machine_table(status) : ctl::status_table(status);
+  const auto rows = options.machines ? ctl::machine_table : ctl::status_table;
   if (options.format == "json") {
     fmt::print("{}\n", status.dump(2));
   } else if (options.format == "csv") {
-    fmt::print("{}", rows.to_csv());
+    fmt::print("{}", rows(status).to_csv());
   } else {
-    fmt::print("{}", rows.to_text());
+    fmt::print("{}", rows(status).to_text());
     print_details(status);
   }
   const json& state = status.at("network").at("state");

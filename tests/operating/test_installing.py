@@ -48,7 +48,7 @@ class Installing(unittest.TestCase):
     def test_an_upgrade_leaves_the_files_that_older_processes_have_yet_to_open(self) -> None:
         release = subprocess.check_output([PROGRAM, "--version"], text=True).strip()
         built = [f"lib/touchline/{file.name}" for file in PROGRAM.parent.glob(f"touchline-*-{release}*")]
-        self.assertEqual(len(built), len(OLD_FILES))
+        self.assertEqual(len(built), len(OLD_FILES) + 1)  # and the HEVC encoder, which is newer
         for old in "0.6.0", "0.5.0":
             self.install(old, OLD_FILES, [])
             self.dpkg("--configure", "touchline")

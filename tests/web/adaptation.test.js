@@ -8,7 +8,7 @@ import { ladderOf } from "../../web/playlist.js";
 import { startCdnCluster } from "./nginx.js";
 import { played, startPlaying } from "./playing.js";
 import { callOrigin } from "./publisher.js";
-import { CHOICES, assertConsecutive, run } from "./support.js";
+import { CHOICES, assertConsecutive, eventually, run } from "./support.js";
 
 const variant = (track, attributes) =>
   `#EXT-X-STREAM-INF:${attributes}\nhttps://a/v1/s/T${track ? `/tracks/${track}` : ""}/live.m3u8?from=3\n`;
@@ -93,7 +93,8 @@ async function followsItsLine(t, carries, usualRequest) {
   await setLine(20000);
   await page.waitForFunction(() => window.played.length >= 2);
   await shows(360);
-  assert.ok(requests.some((url) => usualRequest.test(url)));
+  // An edge sends nobody to a CDN until it has had a segment from there itself.
+  await eventually("the usual request", () => requests.some((url) => usualRequest.test(url)), 10_000);
   await setLine(500);
   await shows(180);
   const { urls } = await page.evaluate(() => window.session.toJSON());

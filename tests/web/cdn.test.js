@@ -122,7 +122,7 @@ test("stock players show their own bands, and then their ad, from the CDN", asyn
     stdout[1] > 60 && stdout.at(-3) > 200 && stdout.at(-2) < 60,
     "ffmpeg shows the match, and then its ad",
   );
-  const counts = async () => (await cluster.impressions(cluster.edges[0], "final/impressions"))?.delivered;
+  const counts = async () => (await cluster.impressions(cluster.edges[0], "final/impressions"))?.redirected;
   await eventually("the sponsor's count", async () => (await counts())?.sponsors[CHOICES.sponsor] >= 6);
 });
 
