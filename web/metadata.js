@@ -65,6 +65,7 @@
  * @property {number} segment
  * @property {import('./session.js').Preferences | null} preferences
  * @property {string} [receipt]
+ * @property {string[]} [ads] The creatives that the segment shows.
  * @property {{segment: number, receipt: string}} [previous] For a segment in parts that ended early.
  * @property {number} [bytes] In a stream, the length of the part that follows.
  *

@@ -14,7 +14,7 @@ bool long_unconfirmed(const edge_context& edge) {
 }  // namespace
 
 bool may_have_missed_rule(const edge_context& edge) {
-  return (edge.outage.out_of_touch() && long_unconfirmed(edge)) || may_have_missed_revocation(edge);
+  return (edge.outage.cut_off() && long_unconfirmed(edge)) || may_have_missed_revocation(edge);
 }
 
 bool may_have_missed_revocation(const edge_context& edge) {

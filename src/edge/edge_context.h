@@ -5,12 +5,12 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
 #include "edge/delivery/viewer_table.h"
-#include "edge/health/common_outage.h"
 #include "edge/health/health_mirror.h"
 #include "edge/load/rendition_cap.h"
 #include "edge/screen_limit.h"
 #include "edge/session_urls.h"
 #include "feed/follower.h"
+#include "feed/relay/outage_monitor.h"
 #include "model/session_loop.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
@@ -26,7 +26,7 @@ struct edge_context {
   util::scheduler& clock;
   const cluster::map_view& view;
   feed::follower& feed;
-  common_outage& outage;
+  const feed::outage_monitor& outage;
   /// Notified whenever a match changes, or the feed is lost or regained.
   util::condition_waiters& feed_waiters;
   health_mirror& health;

@@ -86,7 +86,7 @@ TEST(many_edges, full_ones_ride_out_stops_and_a_crowd) {
 
 TEST(many_edges, viewers_come_back_after_a_cut_between_nodes) {
   expect_goals({.shape = two_dozen, .viewers = 250, .faults = {"cut"}},
-               {"seconds until on time", "rise of messages a minute later"});
+               {"rise of messages in a fault", "seconds until on time", "rise of messages a minute later"});
 }
 
 }  // namespace

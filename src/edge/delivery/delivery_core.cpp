@@ -3,8 +3,7 @@
 namespace touchline::edge {
 
 delivery_core::delivery_core(const delivery_context& context)
-    : outage_(context.clock, context.view, context.outage),
-      health_(context.clock, context.inbox, context.view, context.control.health()),
+    : health_(context.clock, context.inbox, context.view, context.control.health()),
       urls_(context.view, context.signer, context.shared_urls),
       viewers_(context.clock, context.sessions),
       screens_(context.clock, context.sessions, viewers_, context.feed),
@@ -21,7 +20,7 @@ delivery_core::delivery_core(const delivery_context& context)
       edge_{context.clock,
             context.view,
             context.feed,
-            outage_,
+            context.outage,
             feed_waiters_,
             health_,
             context.sessions,
@@ -47,7 +46,7 @@ delivery_core::delivery_core(const delivery_context& context)
     load_.match_changed(match);
     feed_waiters_.notify();
   });
-  outage_.watch_feed([this] {
+  context.outage.watch_feed([this] {
     segments_.feed_changed();
     feed_waiters_.notify();
   });

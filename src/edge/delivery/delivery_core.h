@@ -46,7 +46,6 @@ class delivery_core final {
   load_controller& load() { return load_; }
 
  private:
-  common_outage outage_;
   health_mirror health_;
   session_urls urls_;
   viewer_table viewers_;

@@ -189,10 +189,6 @@ void router::of_session(const http::request& request, std::string_view rest, htt
     refuse_not_current(reply);
     return;
   }
-  if (edge_.outage.cut_off() && request.verb == http::method::get && !rest.ends_with("/standby") &&
-      edge_.viewers.find(session->session) == nullptr) {
-    edge_.outage.note_stranger(session->session, edge_.viewers.count());
-  }
   const session_request checked{.http = request,
                                 .reply = reply,
                                 .session = *session,
