@@ -93,10 +93,11 @@ TEST(Rehearsal, TheNamedFaultCasesKeepEveryPromise) {
 
 TEST(Rehearsal, FailsWhenVideoIsLate) {
   const scratch_folder folder;
+  // With a second machine, all may wake up there, and the headline leaves out those who were displaced.
   program_run run(
       {"rehearse",
        scenario_with(folder, R"(happening = [{ at_s = 3, do = "pause", target = "site:0", for_s = 5 }])"),
-       "--sites", "1"});
+       "--sites", "1", "--machines", "1"});
   ASSERT_EQ(run.status(), 1) << run.output();
   EXPECT_GT(run.report()["violations"]["delay"], 0);
   EXPECT_EQ(run.report()["violations"]["impressions"], 0);
