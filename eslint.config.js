@@ -14,7 +14,7 @@ export default [
     },
   },
   {
-    files: ["tests/**", "experiments/**"],
+    files: ["api/**", "tests/**", "experiments/**"],
     languageOptions: { globals: { ...globals.node, ...globals.browser } },
   },
 ];

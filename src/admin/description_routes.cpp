@@ -4,6 +4,7 @@
 
 #include "admin/assets.h"
 #include "admin/routes.h"
+#include "embedded/api_description.h"
 #include "overlay/descriptors.h"
 #include "overlay/input/catalogue.h"
 #include "overlay/input/looks.h"
@@ -18,6 +19,10 @@ void serve_page(const http::response_handle& reply, const asset& page) {
                  .headers = "Cache-Control: no-cache\r\nX-Content-Type-Options: nosniff\r\n"
                             "Access-Control-Allow-Origin: *\r\nReferrer-Policy: no-referrer\r\n",
                  .body = page.bytes});
+}
+
+void serve_api_description(const http::response_handle& reply) {
+  reply.json(200, embedded::api_description().front().bytes, "Cache-Control: no-cache\r\n");
 }
 
 /// Whether a match's path names its catalogue, its sponsors, its looks or its result.
@@ -64,6 +69,8 @@ bool description_routes::handle(const http::request& request, const http::respon
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
   if (const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt) {
     serve_page(reply, *page);
+  } else if (request.path == "/v1/openapi.json") {
+    serve_api_description(reply);
   } else if (of_match && is_description(path)) {
     catalogue(request, reply);
   } else if (of_match && is_image(path) && read_blob_) {

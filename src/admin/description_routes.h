@@ -1,5 +1,6 @@
-// What a viewer's page needs beside its session: the pages' own files, and a match's catalogue, looks and
-// images. They rest only on the match, so each of an edge's viewer loops serves them by itself.
+// What a viewer's page needs beside its session: the pages' own files, the API's description, and a match's
+// catalogue, looks and images. They rest only on the match, so each of an edge's viewer loops serves them by
+// itself.
 #pragma once
 
 #include <functional>

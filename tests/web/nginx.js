@@ -20,9 +20,9 @@ async function startNginx(t, cluster, address) {
   return nginx;
 }
 
-export async function startCdnCluster(t, carries) {
+export async function startCdnCluster(t, carries, sites = 3) {
   const address = `127.251.${randomInt(250)}.${randomInt(1, 250)}:8090`;
   const cdn = ["--cdn", `http://${address}`, "--cdn-carries", carries];
-  const cluster = await startPatientCluster(t, 3, "--no-feed", ...cdn);
+  const cluster = await startPatientCluster(t, sites, "--no-feed", ...cdn);
   return { address, cluster, nginx: await startNginx(t, cluster, address) };
 }
