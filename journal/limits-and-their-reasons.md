@@ -3,6 +3,8 @@
 The [known issues](../docs/known-issues.md) are the open bugs. The testers and reviewers, who are models, also listed the behaviour below. Each is impossible to mend, a choice that breaks no promise,
 or a missed goal for speed. Unless a row names a run or an entry, its reason comes from reading the code, and no fix was built.
 
+Some rows have since become known issues as well, because a broken promise is a bug however hard it is to mend. They are the stalled encoder, the failed CDN, two screens on one session, and two rare cases of late video: [one segment of 19 million](../docs/known-issues.md#stock-player-tries-two-silent-sites), and [the slow burst](../docs/known-issues.md#unexplained-slow-burst).
+
 ## No fix is possible
 
 | Limit | Reason |
