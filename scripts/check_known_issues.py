@@ -35,7 +35,7 @@ class Failure(NamedTuple):
 
 
 def _in_gtest(source: str) -> Iterator[str]:
-    """A test is one if it is named so or expects a failure. A story of many edges has one for each missed goal."""
+    """A test is one if it is named so, or expects a failure. So is each goal that a story of edges misses."""
     for suite, test, body in _GTEST.findall(source):
         name = f"{suite}.{test}"
         if re.search("known_?issue", name, re.IGNORECASE) or re.search("EXPECT_(NON)?FATAL_FAILURE", body):
