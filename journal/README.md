@@ -28,7 +28,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [room-for-arrivals](room-for-arrivals.md) | How much room a lost site's viewers need, and what cannot fit | |
 | [plain-by-deadline](plain-by-deadline.md) | Plain video by what it saves, and by the viewers' own deadlines | |
 | [load-beside-the-last-release](load-beside-the-last-release.md) | The load scenarios beside the last release | |
-| [cdn](cdn.md) | A CDN for those who do not fit | |
+| [cdn](cdn.md) | A CDN for those who do not fit | Its plain-only video, by [cache-by-combination](cache-by-combination.md) |
 | [least-pace](least-pace.md) | The send window never paces video under its need on a guess | |
 | [link-budget](link-budget.md) | What else a link's budget must count | |
 | [planned-rates](planned-rates.md) | What a viewer reserves of the link | |
@@ -38,6 +38,9 @@ Each bug has [an entry of its own](bugs/README.md).
 | [budget-for-moves](budget-for-moves.md) | A budget for searches and moves, and no eviction on a guess | |
 | [door](door.md) | The edge's door | |
 | [room-to-reconnect](room-to-reconnect.md) | Why 1,000 edges admitted only 867,000 | |
+| [who-fits](who-fits.md) | One function for who fits, placement on the control loop, and a budget for joins' asks | |
+| [slow-machines](slow-machines.md) | A site judges its own starved machines | |
+| [cache-by-combination](cache-by-combination.md) | Each viewer's own composite and ads from any of several CDNs, and the budget for misses | |
 
 ## Delivery and speed
 
@@ -68,7 +71,10 @@ Each bug has [an entry of its own](bugs/README.md).
 | [http2](http2.md) | HTTP/2 is a second transport under the same exchange | |
 | [hd-beside-other-servers](hd-beside-other-servers.md) | HD beside other servers, on an idle machine | |
 | [less-for-each-loop](less-for-each-loop.md) | Less for each loop to do: one system call fewer, and another allocator | |
-| [loops](loops.md) | An edge is to have a loop on each core, and these are the parts that it stands on | |
+| [loops](loops.md) | An edge has a loop on each core | |
+| [render-fronts](render-fronts.md) | Each viewer loop has a front to the one render cache | |
+| [health-across-loops](health-across-loops.md) | How viewer loops learn of silent peers, and peers of a frozen loop | |
+| [store-in-two-halves](store-in-two-halves.md) | The session store has a half for each viewer loop, and one for the control loop | |
 
 ## Scale and the mesh
 
@@ -96,6 +102,9 @@ Each bug has [an entry of its own](bugs/README.md).
 | [slow-links](slow-links.md) | Slow is not dead | |
 | [composite-bundles](composite-bundles.md) | Composites by standing order | |
 | [relay-budgets](relay-budgets.md) | Budgets for relays | |
+| [joins-and-changes-share-envelopes](joins-and-changes-share-envelopes.md) | What joins, changes and ballots cost in messages, and why joins are not constant | |
+| [cut-off-everywhere](cut-off-everywhere.md) | How an edge tells a cut between all nodes from its own | |
+| [full-size-on-0.8.0](full-size-on-0.8.0.md) | The whole final after the redesign: where the time goes | |
 
 ## Players
 
@@ -111,6 +120,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [dash](dash.md) | DASH from the same segments | |
 | [subtitles](subtitles.md) | Subtitles are cues in the seal | |
 | [players-budget](players-budget.md) | Players keep a budget | |
+| [standbys-follow-the-viewer](standbys-follow-the-viewer.md) | Alarms and new URLs for a viewer who has moved, an even spread, and what standbys are worth | |
 
 ## Sessions and impressions
 
@@ -137,6 +147,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [rehearsing-a-break](rehearsing-a-break.md) | Rehearsing an ad break | |
 | [ad-decisions](ad-decisions.md) | Agreeing on a session's ads | |
 | [ads-from-the-stored-set](ads-from-the-stored-set.md) | Counting ads from the stored set | |
+| [billing-by-deliveries](billing-by-deliveries.md) | A match can bill the segments that stock players took | |
 
 ## Publishing
 
@@ -177,6 +188,8 @@ Each bug has [an entry of its own](bugs/README.md).
 | [built-in-match-video](built-in-match-video.md) | Endless video for the built-in match | |
 | [on-air](on-air.md) | A picture that could go on air | |
 | [standing-events](standing-events.md) | The match's state follows from the events that stand | |
+| [choice-of-picture](choice-of-picture.md) | The play scaled to fit, and how a second base reaches the edge | |
+| [hevc](hevc.md) | HEVC, HDR and 5.1 in one match | |
 
 ## Operating
 

@@ -55,6 +55,7 @@ Some rows have since become known issues as well, because a broken promise is a 
 | Limit | Reason |
 |---|---|
 | Whole HD segments miss the 300 ms goal, and a core carries fewer HD viewers than the goal | Promise 4 allows 2 s. |
+| A surge of 60 joins a second costs an edge 3.5 times its calm messages for the ledger and keepalives | [The goal is 1.5](joins-and-changes-share-envelopes.md), and no answer is wrong. |
 | 500 matches take up to 23 s to catch up after an outage | [The goal is 10 s](many-matches.md), and no answer is wrong. |
 | A distant origin machine takes up to 45 s to be healthy | Nothing is stuck. At 150 ms, about 8 s go on a dozen calls that each open a connection, 4 to 6 s on etcd's start, and up to 4.5 s on the first read. |
 | A large bill takes over a minute to become final | In one run with 400,000 sessions, totals could not be read for 17.2 s of that, which is within promise 3. A million was not tried. |

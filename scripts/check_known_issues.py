@@ -57,7 +57,7 @@ def _in_unittest(source: str) -> Iterator[str]:
 
 
 def _in_node(source: str) -> Iterator[str]:
-    """A test is one if it calls knownIssue(). Its name begins with its parent's, since titles are repeated."""
+    """A test is one if it calls knownIssue(). Titles are repeated, so its name has its parent's too."""
     titles: dict[int, str] = {}  # The tests that are open, by their indentation.
     for found in _NODE_TEST.finditer(source):
         indent, _, title = found.groups()

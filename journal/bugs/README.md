@@ -6,7 +6,7 @@ An entry that is not marked open may still end with a part that remains.
 | Entry | Bug | State |
 |---|---|---|
 | [a-change-stalled-the-module](a-change-stalled-the-module.md) | On a modest line, a change of preferences stopped the picture |  |
-| [a-drain-sends-others-to-the-cdn](a-drain-sends-others-to-the-cdn.md) | A drain sends other edges' viewers to the CDN | Open |
+| [a-drain-sends-others-to-the-cdn](a-drain-sends-others-to-the-cdn.md) | A drain sends other edges' viewers to the CDN |  |
 | [a-few-slow-lines-closed-the-network](a-few-slow-lines-closed-the-network.md) | Three viewers' own lines made every site refuse joins | Partly open |
 | [a-little-late-meant-nothing-for-seconds](a-little-late-meant-nothing-for-seconds.md) | A segment that came 0.5 s late left some viewers with no video for 8 s |  |
 | [a-move-waited-for-a-late-viewer](a-move-waited-for-a-late-viewer.md) | Viewers starved beside edges with room |  |
@@ -617,7 +617,7 @@ An entry that is not marked open may still end with a part that remains.
 | [stretches-from-the-wrong-replica](stretches-from-the-wrong-replica.md) | A reading by stretch lacked confirmed impressions, and billed unconfirmed ones instead |  |
 | [subtitles-accepted-and-misread](subtitles-accepted-and-misread.md) | Subtitles were accepted, and then misread |  |
 | [subtitles-at-a-discontinuity](subtitles-at-a-discontinuity.md) | `ingest` lost or moved subtitles at an HLS discontinuity |  |
-| [subtitles-in-a-break-differed-by-edge](subtitles-in-a-break-differed-by-edge.md) | Subtitles in a break differed from edge to edge | Partly open |
+| [subtitles-in-a-break-differed-by-edge](subtitles-in-a-break-differed-by-edge.md) | Subtitles in a break differed from edge to edge |  |
 | [subtitles-late-after-a-change-of-format](subtitles-late-after-a-change-of-format.md) | After a change of format, hls.js showed subtitles late |  |
 | [subtitles-late-by-the-first-timestamp](subtitles-late-by-the-first-timestamp.md) | Subtitles were late by the encoder's first timestamp |  |
 | [subtitles-moved-at-a-jump](subtitles-moved-at-a-jump.md) | Subtitles were misplaced or held up where an HLS source's timestamps jumped |  |
@@ -636,6 +636,7 @@ An entry that is not marked open may still end with a part that remains.
 | [the-map-only-grows](the-map-only-grows.md) | The map, the settings and the log of revocations only grow | Open |
 | [three-replaced-origin-machines](three-replaced-origin-machines.md) | Three replaced origin machines looked like a first start |  |
 | [timeline-had-no-goals](timeline-had-no-goals.md) | The timeline listed no goals unless the match had an archive |  |
+| [tls-attachments-of-another-thread](tls-attachments-of-another-thread.md) | An edge of several loops could crash as it stopped |  |
 | [tls-ends-and-old-secrets](tls-ends-and-old-secrets.md) | An end of TCP passed for the end of a TLS response, and the first secrets outlived a key update |  |
 | [token-lists-misread](token-lists-misread.md) | A token with 256 sponsors as text was refused, and three other claims were misread |  |
 | [told-to-wait-for-a-silent-edge](told-to-wait-for-a-silent-edge.md) | A viewer waited 8 s for an edge that had gone silent | Partly open |
