@@ -71,7 +71,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [http2](http2.md) | HTTP/2 is a second transport under the same exchange | |
 | [hd-beside-other-servers](hd-beside-other-servers.md) | HD beside other servers, on an idle machine | |
 | [less-for-each-loop](less-for-each-loop.md) | Less for each loop to do: one system call fewer, and another allocator | |
-| [loops](loops.md) | An edge has a loop on each core | |
+| [loops](loops.md) | A loop for each core: its parts, what it gains, and what stands in the way | |
 | [render-fronts](render-fronts.md) | Each viewer loop has a front to the one render cache | |
 | [health-across-loops](health-across-loops.md) | How viewer loops learn of silent peers, and peers of a frozen loop | |
 | [store-in-two-halves](store-in-two-halves.md) | The session store has a half for each viewer loop, and one for the control loop | |
