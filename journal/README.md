@@ -210,6 +210,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [which-segments-a-session-has-had](which-segments-a-session-has-had.md) | How edges know that an ad was played from its start | By [ads-from-the-stored-set](ads-from-the-stored-set.md) |
 | [lasting-decisions](lasting-decisions.md) | Erasures and removals last as revocations do | |
 | [protocol-number](protocol-number.md) | One number for the protocol | |
+| [describing-the-api](describing-the-api.md) | An OpenAPI description, and how a test ties it to routers that cannot be listed | |
 
 ## Testing and measuring
 
