@@ -103,7 +103,7 @@ Each bug has [an entry of its own](bugs/README.md).
 | [composite-bundles](composite-bundles.md) | Composites by standing order | |
 | [relay-budgets](relay-budgets.md) | Budgets for relays | |
 | [joins-and-changes-share-envelopes](joins-and-changes-share-envelopes.md) | What joins, changes and ballots cost in messages, and why joins are not constant | |
-| [cut-off-everywhere](cut-off-everywhere.md) | How an edge tells a cut between all nodes from its own | |
+| [cut-off-everywhere](cut-off-everywhere.md) | An attempt to tell a cut between all nodes from an edge's own, and why it was taken out | |
 | [full-size-on-0.8.0](full-size-on-0.8.0.md) | The whole final after the redesign: where the time goes | |
 
 ## Players

@@ -15,7 +15,7 @@ const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 
 const APP = `
 import Hls from "hls.js";
-import { join, play, type Choices, type Overlay } from "touchline-player";
+import { join, play, type Choices, type Metadata, type Overlay } from "touchline-player";
 
 const link = new URLSearchParams(location.search);
 const choices: Choices = ${JSON.stringify(CHOICES)};
@@ -24,6 +24,8 @@ const video = document.querySelector("video")!;
 const session = await join({ edge: link.get("edge")!, match: "final", token: link.get("token")!, choices });
 play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
 Object.assign(window, { played, session });
+
+export const ads = (shown: Metadata): string[] => shown.viewer.ads ?? [];
 
 // The types are real ones, and not "any".
 // @ts-expect-error
