@@ -33,3 +33,5 @@ slow hosts elsewhere keep some viewers on the move. Its edges took the outage fo
 
 The wrong guess was that strangers come only because they are being turned away. An edge that is out of touch cannot know that its playlist is the newest, whoever arrives. Holding playlists instead would
 time the players out, and so bring back the dials. With a gain of 2 to 5 s in 25, that left nothing worth keeping.
+
+Without it, the simulation again misses two goals that it had met. Messages rise over 1.5 times in the cut, and 1.08% of segments are plain in the storm that follows twice the audience, where 1% is allowed.

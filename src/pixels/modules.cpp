@@ -24,7 +24,8 @@ const hevc_encoder& load_hevc_encoder() {
 
 #ifdef __SANITIZE_ADDRESS__
 /// Fontconfig stores pointers as offsets, so all that it holds looks leaked.
+/// x265 3.5 keeps about 7 KB of each encoder that is closed, and encoders are shared and seldom closed.
 extern "C" const char* __lsan_default_suppressions() {
-  return "leak:libfontconfig\n";
+  return "leak:libfontconfig\nleak:libx265\n";
 }
 #endif

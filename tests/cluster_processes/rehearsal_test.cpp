@@ -91,14 +91,14 @@ TEST(Rehearsal, TheNamedFaultCasesKeepEveryPromise) {
             3 * 10 * outage["peak_viewers"].get<int>());
 }
 
-TEST(Rehearsal, FailsWhenVideoIsLate) {
+/// Pauses the only site. Gives the report.
+util::json expect_late_video(const std::string& machines) {
   const scratch_folder folder;
-  // With a second machine, all may wake up there, and the headline leaves out those who were displaced.
   program_run run(
       {"rehearse",
        scenario_with(folder, R"(happening = [{ at_s = 3, do = "pause", target = "site:0", for_s = 5 }])"),
-       "--sites", "1", "--machines", "1"});
-  ASSERT_EQ(run.status(), 1) << run.output();
+       "--sites", "1", "--machines", machines});
+  EXPECT_EQ(run.status(), 1) << run.output();
   EXPECT_GT(run.report()["violations"]["delay"], 0);
   EXPECT_EQ(run.report()["violations"]["impressions"], 0);
   EXPECT_THAT(run.page(), HasSubstr("Rehearsal of &lt;b&gt;"));
@@ -106,11 +106,22 @@ TEST(Rehearsal, FailsWhenVideoIsLate) {
   EXPECT_THAT(run.page(), ::testing::Not(HasSubstr("Promise 3")));
   EXPECT_THAT(run.page(), HasSubstr("Longest wait for video"));
   const util::json longest = run.report()["by_segment"]["video_max_ms"];
-  ASSERT_TRUE(longest.is_array());
-  EXPECT_GT(*std::ranges::max_element(longest), 2300) << "the plot shows what the findings say";
+  EXPECT_TRUE(longest.is_array() && *std::ranges::max_element(longest) > 2300)
+      << "the plot shows what the findings say: " << longest;
   EXPECT_LT(run.report()["on_time_share"], 0.9) << "and so do the tiles";
-  const util::json headline = run.report()["worst_window_p99_ms"];
+  return run.report();
+}
+
+TEST(Rehearsal, FailsWhenVideoIsLate) {
+  const util::json headline = expect_late_video("1")["worst_window_p99_ms"];
   EXPECT_TRUE(headline.is_null() || headline > 2300) << headline;
+}
+
+/// All may wake up at the other machine, and the headline leaves out those who were displaced.
+TEST(Rehearsal, FailsWhenDisplacedViewersVideoIsLate) {
+  util::json report = expect_late_video("2");
+  const util::json headline = report["worst_window_p99_ms"];
+  EXPECT_TRUE(headline.is_null() || headline > 2300 || report["displaced_max_ms"] > 2300) << headline;
 }
 
 TEST(Rehearsal, FailsWhenOneOfItsNodesDiesUnbidden) {

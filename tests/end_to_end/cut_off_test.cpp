@@ -1,4 +1,5 @@
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "end_to_end/broadcast.h"
 #include "util/json.h"
@@ -38,6 +39,16 @@ TEST(AnEdgeThatIsCutOff, GivesNoOldPlaylistWhoeverArrives) {
   for (const std::string& playlist : playlists) {
     EXPECT_EQ(ask(edge, {.target = playlist}).first, 503);
   }
+
+  // Viewers find it again before the feed does.
+  const std::string seen_elsewhere = fmt::format("\n{}.m4s", sent.segments().size() - 2);
+  servers.mend();
+  std::pair<int, std::string> answer{503, ""};
+  for (std::size_t asked = 0; answer.first == 503 && asked < 2000; ++asked) {
+    answer = ask(edge, {.target = playlists[asked % playlists.size()]});
+  }
+  EXPECT_EQ(answer.first, 200);
+  EXPECT_THAT(answer.second, ::testing::HasSubstr(seen_elsewhere));
 }
 
 }  // namespace

@@ -28,9 +28,9 @@ endfunction()
 
 set(stale "a (lease|read|change) ")
 set(lost "runs read|totals as of")
-# A witness may notice that confirmed writes have gone before any viewer does.
-plant_bug(confirms_before_flush storage/write_ahead_log.cpp "if (idle()) {" "if (true) {"
-          "${stale}|${lost}|the origins reported a loss")
+plant_bug(confirms_before_flush storage/write_ahead_log.cpp "if (idle()) {" "if (true) {" "${stale}|${lost}")
+# A witness can report that loss before any viewer meets it, and it is the viewers' checks that are on trial.
+set_property(TEST planted_confirms_before_flush APPEND PROPERTY ENVIRONMENT TOUCHLINE_ALLOW_REPORTED_LOSS=1)
 plant_bug(no_lease client/lease_table_rounds.cpp "sent_ms + lease_ms" "sent_ms + 1000 * lease_ms" "a lease ")
 plant_bug(recovering_replica_votes replica/replica_server.cpp "if (!counts) {" "if (false) {" "${stale}|${lost}")
 plant_bug(late_change_is_written client/preference_change.cpp "granted && self->still_wanted()" "granted"

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <numeric>
 
 namespace touchline::testing {
@@ -199,7 +200,9 @@ void simulated_viewers::read_totals(node_id machine) {
     return;
   }
   const auto match = static_cast<match_id>(cluster_.world.between(1, match_count));
-  if (cluster_.map().losses_size() > 0 || cluster_.map().emptied_epochs_size() > 0) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the simulation has one thread.
+  static const bool allows_loss = std::getenv("TOUCHLINE_ALLOW_REPORTED_LOSS") != nullptr;
+  if (!allows_loss && (cluster_.map().losses_size() > 0 || cluster_.map().emptied_epochs_size() > 0)) {
     checker.report_violation("the origins reported a loss, though no more disks were lost than is allowed");
   }
   const auto totals = cluster_[machine].accounts().totals_of(match);

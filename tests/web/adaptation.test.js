@@ -1,6 +1,7 @@
 // The player module on a line whose speed changes.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Adaptation, busyMsOf } from "../../web/adaptation.js";
@@ -78,6 +79,11 @@ async function followsItsLine(t, carries, usualRequest) {
     "--whole-playlists",
   );
 
+  // An edge sends nobody to a CDN until it has had a segment from there itself.
+  const hasProbed = ({ name }) =>
+    readFileSync(join(cluster.dir, "logs", `${name}.log`), "utf8").includes("the CDN works");
+  if (carries === "video") await eventually("the edges' probes", () => cluster.edges.every(hasProbed));
+
   const requests = [];
   const note = (page) => page.on("request", (request) => requests.push(request.url()));
   const page = await startPlaying(t, cluster, "final", CHOICES, note);
@@ -93,8 +99,7 @@ async function followsItsLine(t, carries, usualRequest) {
   await setLine(20000);
   await page.waitForFunction(() => window.played.length >= 2);
   await shows(360);
-  // An edge sends nobody to a CDN until it has had a segment from there itself.
-  await eventually("the usual request", () => requests.some((url) => usualRequest.test(url)), 10_000);
+  assert.ok(requests.some((url) => usualRequest.test(url)));
   await setLine(500);
   await shows(180);
   const { urls } = await page.evaluate(() => window.session.toJSON());

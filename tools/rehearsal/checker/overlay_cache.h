@@ -23,6 +23,8 @@ namespace touchline::rehearsal {
 
 /// What a report of an overlay has in place of a combination.
 constexpr std::uint64_t plain_combination = ~std::uint64_t{0};
+/// The same for the plain segment that is made from the clean base.
+constexpr std::uint64_t plain_clean_combination = plain_combination - 1;
 
 struct cached_overlay {
   std::uint64_t digest = 0;  // of the descriptor, the proof and the base

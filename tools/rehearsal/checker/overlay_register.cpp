@@ -31,7 +31,7 @@ bool overlay_register::enter(const wire::overlay_seen& seen, bool may_check) {
   if (seen.site() >= names_.site_count()) {
     return false;
   }
-  const bool plain = seen.combination() == plain_combination;
+  const bool plain = seen.combination() == plain_combination || seen.combination() == plain_clean_combination;
   segment_entry& segment = enter_segment(seen);
   overlay_entry& overlay = segment.overlays[{seen.combination(), seen.rendition()}];
   if (overlay.sites.empty()) {

@@ -403,7 +403,8 @@ void response_checker::report_overlay(const response_record& response) {
   overlay.reported_sites.push_back(site);
   wire::overlay_seen& seen = overlays_seen_.emplace_back();
   seen.set_segment(response.number);
-  seen.set_combination(overlay.verdict->choice ? overlay.verdict->choice->packed() : plain_combination);
+  const std::uint64_t plain = overlay.verdict->clean ? plain_clean_combination : plain_combination;
+  seen.set_combination(overlay.verdict->choice ? overlay.verdict->choice->packed() : plain);
   seen.set_site(site);
   seen.set_rendition(overlay.rendition);
   seen.set_digest(overlay.digest);
