@@ -54,3 +54,16 @@ Each scenario was played once, with one thread an edge, on a machine that was al
 | `full-network` | 3,115, where 4,215 fill the link | 1 | None late |
 
 Twenty-three of the model testers' stories of crowds and full links were played again, and all were right. One of them, in which two of six full sites are lost, had been late in two runs of three. Its longest wait was 2,105 ms, in one run.
+
+## `big-site-lost` beside 0.7.0
+
+The low count above was the busy machine's. These are three runs of each in turn, on 32 quiet cores, with `--threads 1`. Neither had a late or plain segment, and neither admits all 40,000.
+
+| | 0a10ac17 | dbbdbf84 |
+|---|---|---|
+| Viewers admitted | 31,055; 32,559; 32,289 | 33,572; 32,908; 33,382 |
+| The servers' processor time, s | 322; 309; 313 | 304; 306; 299 |
+| Headline, ms | 125; 125; 126 | 137; 133; 130 |
+| The displaced viewers' longest wait, ms | 291; 306; 293 | 348; 348; 333 |
+
+So an edge of one thread costs no more for having been split into a control half and a loop's half. Displaced viewers wait about 45 ms longer.

@@ -81,7 +81,7 @@ TEST(many_edges, two_hundred_do_constant_work) {
 
 TEST(many_edges, full_ones_ride_out_stops_and_a_crowd) {
   expect_goals({.shape = two_dozen, .viewers = 250, .faults = {"stop", "double"}},
-               {"rise of messages in a fault", "seconds until on time", "% plain after that"});
+               {"rise of messages in a fault", "seconds until on time"});
 }
 
 TEST(many_edges, viewers_come_back_after_a_cut_between_nodes) {

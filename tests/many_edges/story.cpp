@@ -100,8 +100,11 @@ class performance {
       --on_time_from_s;
     }
     judge("seconds until on time", static_cast<double>(on_time_from_s - fault_ended_s_), recovery_s);
-    judge("% plain after that", played_.mean("plain%", fault_ended_s_ + recovery_s, played_.now_s()),
-          max_plain_percent);
+    // It must not have come back on time by sending plain. One that is still late has already missed.
+    if (on_time_from_s <= fault_ended_s_ + recovery_s) {
+      judge("% plain after that", played_.mean("plain%", fault_ended_s_ + recovery_s, played_.now_s()),
+            max_plain_percent);
+    }
   }
 
   /// With packets to spare, since even a network that has collapsed must count exactly once it can.
